@@ -31,19 +31,67 @@ A full queue has room for one datagram at a time, and the answer always left fir
 
 **That orders are a small part.** A hub offered 200 to 280 kB of them in 5 s, where 160 fit. Its first burst to about 70 followers is four times what the router's queue holds.
 
-## What shipped
+## Better repairs
 
 A device notes its digest before each order. A peer that shows one of those digests lacks exactly the orders since, and gets them all, up to 16 KiB beyond the first.
 Any other digest draws the newest order and three recent ones at random, so each gets through in the end with no Want.
 A hub repeats this with up to four checks of its own. That ends the second bug, and shortens the first.
 
-## Why the budget did not ship
+## Why the first budget did not ship
 
-It is in [experiments/thin-hubs](../experiments/thin-hubs/ration.patch), and is the best design so far. It has three open faults.
+It is in [experiments/thin-hubs](../experiments/thin-hubs/ration.patch). It had three faults.
 
 - **Detection.** I first asked for four peers whose checks were both slow and lost. That hardly ever fired, since a full hub gets few answers. The rule that works takes one such peer and four that are behind.
   A healed partition on a busy machine looks like that too, and so would a single liar beside an ordinary order. A false alarm holds a healthy hub to 16 kB/s.
 - **Recovery.** The ration lasts 30 s after the last order, even if the uplink has recovered. Three seeds in ten then missed `recovery` and one `sealed`, where none had.
 - **Evidence.** The gain needs links' packets to be counted. The simulator's stand-in for QUIC has a fixed window, so it overstates them, and the design was never run on real daemons.
 
-The next try should learn the rate, by halving it while round trips are long, and end the ration when it is no longer reached.
+## What fills the uplink
+
+I counted what was offered to each hub's uplink, dropped packets included. It carries 32 kB a second each way. This is seed 12, with 46 sites, in kB a second.
+
+| | in all | orders | entries | seals | handshakes | probes | records | TCP's own | checks |
+|---|---|---|---|---|---|---|---|---|---|
+| out, in the 2.5 s after the first order | 252 | 137 | 23 | | | 63 | | | 21 |
+| in, 35 s after the last | 120 | | | 39 | 28 | 17 | 13 | 12 | |
+
+So an order starts a congestion collapse, and takes no further part in it. Lost checks make sites change hubs, which takes dials, handshakes and new records. Lost votes make every voucher poll every other.
+No one part is over a third, so no one retry could be tuned away. The limit is 1.8 s for an order: 70 followers, of 830 bytes each.
+
+## The budget that shipped
+
+These are the longest waits for any of the three orders, from its own signature, in seconds.
+
+| design | seed 12 | 13 | 15 | 19 |
+|---|---|---|---|---|
+| the hub compares each follower's round trip with its best | 44 | 47 | 46 | 53 |
+| each caller judges the hub by loss and delay, and holds back | 29 | 35 | 26 | 13 |
+| the same by delay alone | 26 | 21 | 14 | 13 |
+| **the hub compares its quickest answer with its quickest ever, learns a budget and names it** | 9 | 13 | 14 | 9 |
+
+The first never fired, for the same reason as the earlier detection: a hub in calm never asks its followers, so the "best" round trip was measured in the full queue. The quickest answer of all needs no baseline for each peer, and fires 1.4 s after the order.
+
+The second and third would have hurt healthy meshes. A caller cannot tell the hub's queue from its own, so any clinic with an upload running would have rationed its leases.
+
+The budget is learnt, so a false alarm costs about five seconds, and a hub of 4 Mbit/s is not held to a thin one's rate. A budget needs a steady measure, so the hub polls 16 callers a second while it has one.
+
+Here is the mean over eight seeds with one part taken out. Each is one run, and a second is chance.
+
+| without | mean | worst |
+|---|---|---|
+| nothing | 9.1 | 14.3 |
+| the hub's own budget | 14.8 | 22.1 |
+| links' packets in the budget | 13.9 | 20.7 |
+| the end of blind repeats of an order | 10.8 | 21.8 |
+| callers' shares | 11.2 | 19.8 |
+| callers not giving the hub up | 10.2 | 21.1 |
+| callers not dialling links; not dialling TCP | 9.5; 9.5 | 19.6; 18.7 |
+| the hub polling those that seem behind (dropped) | 9.4 | 13.5 |
+| borders not repeating a falling order to hubs (dropped) | 9.4 | 19.2 |
+
+I had concluded above that the hub's own budget gains nothing. It gains most, once it begins within two seconds and covers links.
+
+## What is left
+
+- The first second is unchanged, since the hub knows nothing yet. Callers open TCP connections in it, whose repeats no budget reaches, and the queue takes 15 s to drain.
+- Entries wait while the uplink is thin. In three of eight seeds some site was still fetching them 10 s after the heal, and so missed `recovery`.

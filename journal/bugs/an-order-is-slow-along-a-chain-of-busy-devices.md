@@ -10,6 +10,8 @@ The first version hastened every order. Overload makes devices believe that they
 
 **Cost.** The same checks as before, sooner: up to 180 kbit/s for a second for each 200 tunnels.
 
-**Limit.** No rate covers every chain. At this one, 30 s cover about 17 devices with up to 200 tunnels each, or 5 with 1,000.
+**Second fix.** No fixed rate covers every chain: at this one, 30 s covered about 17 devices with up to 200 tunnels each, or 5 with 1,000. The rate was the wrong thing to choose.
+A device now also checks the eight partners that it heard last as soon as it has the order, and two more for each answer. Forty such servers take 6 s, and one server tells 600 live partners within a second.
+Sending to all at once would be as quick, but a thin uplink would drop most of that, and an overloaded device would make itself worse.
 
-**Test.** `TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown`.
+**Tests.** `TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown`, `TestAStepOfAChainTakesThreeTripsHoweverManyTunnelsAreDead` and `TestALostServerTellsItsPartnersAsFastAsTheyAnswer`.

@@ -6,5 +6,5 @@
 - **Fix.** The view names the vouchers that a reseat passed over, and every border that knew one as a hub visits it too. The tester's clinic now hears 1 s after its uplink returns.
 - **Weighed.** To have only the reseat's vouchers go on visiting fails once the spare is switched off. To have borders visit every former hub would cost traffic in meshes that never had a reseat.
 - **Cost.** After a reseat, a datagram in 10 s from each border to each lost voucher until it is removed, and one visit to each live one after each start. A tester (a model) counted more: 8 datagrams and about 36 TCP packets a minute.
-- **What is left.** It takes one voucher or border whose daemon knew the old hub, from before the reseat or from its invitation. With none, run `qmesh peer`. A test in the overlay's `known_test.go` shows it.
-- **Test.** `TestBordersFindAPassedOverHubThatNoVoucherKnows` in `internal/network/overlay`.
+- **Second fix.** That still took one voucher or border whose daemon knew the old hub. Comparisons of records now carry those hubs' records both ways over every link, so any one device will do. Having every device visit would cost each dead hub's address 980 datagrams a second.
+- **Tests.** `TestBordersFindAPassedOverHubThatNoVoucherKnows` and `TestAPassedOverHubsRecordSpreadsFromAnyDevice`.

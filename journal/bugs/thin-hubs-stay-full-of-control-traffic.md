@@ -1,4 +1,4 @@
-# Thin hubs stay full of control traffic, and a removal is late (open)
+# Thin hubs stayed full of control traffic, and a removal was late
 
 **Found by** the network simulator, at seed 707443. All four hubs of 29 sites were thinned to 256 kbit/s, and two removals followed. One gateway lacked the second after 30 s.
 
@@ -7,6 +7,6 @@ that kept every uplink full both ways until the fault ended. Each rate is fixed,
 
 The seed missed a shorter bound before [borders asked M hubs](lying-hubs-keep-a-laptop-from-a-cut-off-hub.md), with 87 links and as full an uplink.
 
-**Eased, and not fixed.** [Better repairs help, and a budget of bytes would help more](../thin-hubs.md). The dials are what finds a hub within seconds when UDP is blocked, and silence looks the same in both cases.
+**Fix.** [A hub learns a budget of bytes, and its callers keep to it](../thin-hubs.md).
 
-**Test.** `TestKnownIssueARemovalIsLateWhenEveryHubsUplinkIsThin`.
+**Test.** `TestRemovalsCrossHubsWhoseUplinksAreThin`.

@@ -43,6 +43,8 @@ type Links struct {
 	Silent []wire.Key
 	// Border is set if it is one of those that link their site to the hubs.
 	Border bool
+	// Budgets holds, for each hub whose uplink is congested, the control bytes a second that it has room for. It may hold this device.
+	Budgets map[wire.Key]int
 }
 
 // Surroundings is what a device knows of the others before it has any link. All of it is hearsay.
@@ -53,6 +55,8 @@ type Surroundings struct {
 	Hubs []wire.Key
 	// FormerHubs lists, in order, the members that this device has known as hubs, and that are vouchers no longer.
 	FormerHubs []wire.Key
+	// Unrecorded lists those of them that it knows only from its invitation, and so cannot tell others of.
+	Unrecorded []wire.Key
 	// LANs divides Nearby, in order, among this machine's LANs. It is nil unless there are neighbours on several.
 	LANs [][]wire.Key
 	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
@@ -187,28 +191,6 @@ func (d *Directory) Review() {
 	}
 }
 
-func (d *Directory) noteHub(key wire.Key) {
-	if e := d.get(key); e.open && d.view.IsVoucher(key) {
-		e.wasHub = true
-	}
-}
-
-func (d *Directory) wasHub(key wire.Key) bool {
-	e := d.get(key)
-	return e.wasHub && e.open && d.view.Known(key) && !d.view.IsVoucher(key)
-}
-
-// FormerHubs is Surroundings.FormerHubs.
-func (d *Directory) FormerHubs() (keys []wire.Key) {
-	for key := range d.entries {
-		if d.wasHub(key) {
-			keys = append(keys, key)
-		}
-	}
-	slices.SortFunc(keys, wire.Key.Compare)
-	return keys
-}
-
 // Chores does what is due now and then, and returns when it is next worth calling, if that is before by.
 func (d *Directory) Chores(by time.Duration) time.Duration {
 	by = min(by, d.publish(), d.compare())
@@ -293,7 +275,7 @@ func (d *Directory) Twins() []wire.Key {
 func (d *Directory) SetLinks(l Links) {
 	for _, key := range lists.Without(l.Sources, d.links.Sources) {
 		delete(d.own.published, key)
-		d.refresh = timing.Backoff{At: min(d.refresh.At, d.refresh.At-d.refresh.Gap+timing.PublishFirst)}
+		d.compareSoon()
 	}
 	d.links = l
 }

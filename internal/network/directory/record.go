@@ -102,6 +102,7 @@ func (d *Directory) ReceiveRecords(from wire.Key, body []byte) error {
 	}
 	if message.Compare != nil {
 		d.sendRecords(from, d.beyond(message.Compare), 0)
+		d.fetchPassedOver(from, message.Compare)
 	}
 	for _, r := range message.List {
 		if err := d.take(from, &r); err != nil {
@@ -126,7 +127,7 @@ func (d *Directory) take(from wire.Key, r *record) error {
 		return d.takeOwn(r)
 	}
 	old, voucher, wasOpen := d.get(r.Key).record, d.vouches(r.Key), d.Open(r.Key)
-	wanted := voucher || r.Key == from || d.entries[r.Key] != nil
+	wanted := voucher || d.passedOver(r.Key) || r.Key == from || d.entries[r.Key] != nil
 	if !wanted || old != nil && r.Seq <= old.Seq {
 		return nil
 	}
@@ -138,6 +139,9 @@ func (d *Directory) take(from wire.Key, r *record) error {
 	d.Out.Learned = append(d.Out.Learned, r.Key)
 	d.Out.Changed = d.Out.Changed || voucher && old == nil
 	d.unsaved = d.unsaved || voucher || r.Key == from
+	if d.passedOver(r.Key) {
+		d.notePassedOver(r.Key)
+	}
 	if voucher {
 		d.passOn(news{key: r.Key, from: from, ofHub: r.Open || wasOpen})
 	}

@@ -70,7 +70,7 @@ func (d *Directory) compare() (next time.Duration) {
 	}
 	if d.refresh.Take(d.now, timing.PublishFirst, timing.Refresh) {
 		c := &comparison{All: d.isHub() || len(d.Reachable()) == 0}
-		for _, key := range d.anchors {
+		for _, key := range slices.Concat(d.anchors, d.allPassedOver()) {
 			switch l := d.Location(key); {
 			case !c.All && !d.Open(key):
 			case l != nil:
@@ -85,13 +85,17 @@ func (d *Directory) compare() (next time.Duration) {
 	return d.refresh.At
 }
 
+func (d *Directory) compareSoon() {
+	d.refresh = timing.Backoff{At: min(d.refresh.At, d.refresh.At-d.refresh.Gap+timing.PublishFirst)}
+}
+
 // beyond returns the vouchers' records that a comparison calls for.
 func (d *Directory) beyond(c *comparison) (list []record) {
 	theirs := make(map[packet.ID]uint64, len(c.Held))
 	for _, e := range c.Held {
 		theirs[e.ID] = e.Seq
 	}
-	for _, key := range d.view.Roster.Authority().Vouchers {
+	for _, key := range slices.Concat(d.view.Roster.Authority().Vouchers, d.allPassedOver()) {
 		seq, listed := theirs[packet.IDOf(key)]
 		r := d.held(key)
 		newer := r != nil && r.Seq > seq

@@ -24,7 +24,7 @@ func (n *Node) listen(p *peer) {
 			}
 		}
 	}
-	if n.owes(p, silentAfter) {
+	if n.owes(p, silentAfter) && !n.isTight(p) {
 		p.silent = true
 		if p.role == source && n.hub() {
 			n.doubtAll()
@@ -115,6 +115,10 @@ func (n *Node) ask(p *peer, way Way) {
 	if p.role == source && n.busy() && !n.voucher {
 		m.Flags |= Busy
 	}
+	if way == Wide && n.isTight(p) {
+		way = Direct
+	}
+	n.gaugeAsk(p.key)
 	n.send(p.key, m, way)
 }
 
@@ -130,7 +134,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if !n.view.Known(to) {
 		return m
 	}
-	m.Digest = n.digest()
+	m.Digest, m.Congestion = n.digest(), n.uplink.level
 	if n.lost {
 		m.Flags |= Lost
 	}
@@ -182,6 +186,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 	if p.role != source {
 		n.takeNames(p, m.Silent)
 	}
+	if m.Congestion >= p.level {
+		n.takeCongestion(p, m.Congestion)
+	}
 	p.digest = m.Digest
 	n.takeLack(p, m.Flags)
 	if m.Digest != 0 && m.Digest.beyond(n.digest()) > 0 && p.role == source { // in case the order does not follow
@@ -203,6 +210,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 		n.nearRTT = p.rtt
 	} else {
 		n.farRTT += (p.rtt - n.farRTT) / 2
+		n.uplink.answered(n.now - askedAt)
 	}
 	if lost := m.Flags&Lost != 0; lost != p.lost || n.footing != served || n.lost {
 		p.lost = lost
@@ -213,6 +221,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	n.takeNames(p, m.Silent)
 	n.takeLack(p, m.Flags)
 	n.takeTiers(p, m)
+	n.takeCongestion(p, m.Congestion)
 	if restarted := m.Flags&Linked == 0 && askedAt-p.linkedAt > timing.Early; restarted && p.linked() {
 		n.hangUp(p)
 	}

@@ -268,12 +268,13 @@ func (n *Node) joinLANs() {
 
 // visitFormerHubs has a voucher link to each member that used to be a hub, until one link has stood long enough to bring
 // it the log. One that was cut off when it lost its seat is still a hub by its own log, and has no cause to look for the new ones.
-// Borders visit those that a reseat passed over, since by then every voucher may be too new to know where they are.
+// Borders visit those that a reseat passed over, and so does any device that may be alone in knowing where one is.
 func (n *Node) visitFormerHubs() {
+	former := n.around.FormerHubs
 	if !n.voucher && !n.border {
-		return
+		former = n.around.Unrecorded
 	}
-	for _, key := range n.usable(n.around.FormerHubs) {
+	for _, key := range n.usable(former) {
 		if _, passedOver := n.view.PassedOver[key]; !passedOver && !n.voucher {
 			continue
 		}

@@ -31,19 +31,25 @@ type consulting struct {
 	ahead int
 	// cameByTunnel is set if the newest order did.
 	cameByTunnel bool
+	flood        flood
 }
 
-// Consult takes the peers with which this device has a tunnel in use, in key order. Call it once a second.
+// Consult takes the peers with which this device has a tunnel in use, the most lately heard first. Call it once a second.
 func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)
-	n.partners = partners
+	n.partners, n.flood.all = slices.SortedFunc(slices.Values(partners), wire.Key.Compare), partners
+	n.resumeFlood()
+	flooded := n.flood.sent // and count as this second's turns
+	n.flood.sent = 0
 	agreed := n.agreement()
 	turns := max(leastConsults, len(partners)/int(n.roundLength()/time.Second)+1)
 	n.ahead = max(0, n.ahead-turns)
 	if n.untold > 0 && n.linksFailed() {
-		n.hasten(agreed, max(turns, min(mostConsults, len(partners)-n.ahead)))
+		n.hasten(agreed, max(turns, min(mostConsults, len(partners)-n.ahead))-flooded)
+		n.ahead += flooded
 		return
 	}
+	turns -= flooded
 	if len(n.round) == 0 {
 		n.beginRound(agreed)
 		return // so that the links have a second's start
@@ -125,9 +131,13 @@ func (n *Node) consulted(from wire.Key, m Message) {
 	if m.Digest == n.digest() {
 		n.agreement()[from] = true
 	}
-	if inRound := m.Kind == Answer && m.Nonce == 0; inRound && m.Digest != n.digest() {
+	if inRound := m.Kind == Answer && m.Nonce == 0; !inRound {
+		return
+	}
+	if m.Digest != n.digest() {
 		n.compare(n.peer(from), m.Digest)
 	}
+	n.floodAnswered(from)
 }
 
 // byTunnel reports whether a peer is only a partner, and so is asked by the tunnel's route, which may cross relays.

@@ -5,16 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/timing"
 )
 
-// keepTunnels has d use tunnels to some others from now on.
+// keepTunnels has d use tunnels to some others from now on. Those whose packets reach it were heard last.
 func (d *device) keepTunnels(partners ...*device) {
 	d.do(d.Carrying)
-	d.do(func(now time.Duration) { d.Consult(now, sortedKeys(partners)) })
+	heard := sortedKeys(lists.Filter(partners, func(p *device) bool { return d.w.passes(p, d, Send{}) }))
+	d.do(func(now time.Duration) { d.Consult(now, append(heard, lists.Without(sortedKeys(partners), heard)...)) })
 	d.w.After(time.Second, func() { d.keepTunnels(partners...) })
 }
 
@@ -144,9 +146,9 @@ func TestNewVouchersFindTheHubsThatAReseatPassedOver(t *testing.T) {
 }
 
 // meetsTheOldHub heals a cut during which the first site's gateway lost its seat. The only voucher was enrolled
-// after that, and has never heard where the gateway is. The second site may have.
-func meetsTheOldHub(t *testing.T, reseated, remembered bool) bool {
-	w := newWorld(t, 2, 2, 2)
+// after that, and has never heard where the gateway is. The second site holds its record, or else one ordinary device there has only a hint.
+func meetsTheOldHub(t *testing.T, reseated, recorded bool) bool {
+	w := newWorld(t, 2, 8, 2)
 	old, spare, seated := w.sites[0][0], w.sites[1][0], w.sites[2][0]
 	before, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{spare, seated})})
 	after, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{old, spare})})
@@ -156,8 +158,10 @@ func meetsTheOldHub(t *testing.T, reseated, remembered bool) bool {
 		if d.site == 0 {
 			d.start(before, s)
 			continue
-		} else if d.site == 1 && remembered {
+		} else if d.site == 1 && recorded {
 			s.FormerHubs = []wire.Key{old.key}
+		} else if d == w.plain(1) {
+			s.FormerHubs, s.Unrecorded = []wire.Key{old.key}, []wire.Key{old.key}
 		}
 		if d.start(after, s); reseated {
 			d.v.PassedOver = map[wire.Key]struct{}{old.key: {}}
@@ -175,6 +179,13 @@ func TestBordersFindAPassedOverHubThatNoVoucherKnows(t *testing.T) {
 		if met := meetsTheOldHub(t, reseated, true); met != reseated {
 			t.Errorf("reseated is %t, and met is %t", reseated, met)
 		}
+	}
+}
+
+func TestADeviceVisitsAPassedOverHubThatOnlyItsInvitationNames(t *testing.T) {
+	t.Parallel()
+	if !meetsTheOldHub(t, true, false) {
+		t.Error("the halves have not met")
 	}
 }
 
@@ -244,6 +255,23 @@ func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
 	if n := w.count(time.Second, toUsers); n > mostConsults {
 		t.Errorf("it sent %d checks in a second", n)
 	}
+}
+
+func TestAStepOfAChainTakesThreeTripsHoweverManyTunnelsAreDead(t *testing.T) {
+	w, chain := busyChain(t, 40)
+	w.wantBarred(chain[0].sign(), 40*3*rtt/2, chain...)
+	w.wantBarred(chain[0].sign(), timing.Consult/2+40*3*rtt/2, chain...)
+}
+
+func TestALostServerTellsItsPartnersAsFastAsTheyAnswer(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 1, slices.Concat([]int{1, 1}, slices.Repeat([]int{50}, 12))...)
+	server, users := w.devices[1], w.devices[2:]
+	w.drops = func(from, to *device, _ Send) bool { return from != server && to != server }
+	w.devices[0].off = true
+	server.keepTunnels(users...)
+	w.pass(5 * time.Second)
+	w.wantBarred(server.sign(), time.Second)
 }
 
 // Overload makes a device believe that it is lost, so a burst of orders must not keep it in haste.

@@ -61,19 +61,3 @@ func TestKnownIssueNobodyLooksForACutOffDeviceThatIsNoHub(t *testing.T) {
 	laptop.keepTunnels(server)
 	w.wantBarred(order, 5*time.Second)
 }
-
-func TestKnownIssueAnOrderIsLateAlongAVeryLongChainOfBusyServers(t *testing.T) {
-	w, chain := busyChain(t, 40)
-	order := chain[0].sign()
-	if w.pass(Promise); chain[len(chain)-1].v.IsBarred(order) {
-		t.Error("the order came in time")
-	}
-}
-
-// This is expected to fail: it passes while the bug shows. The log holds no address.
-func TestKnownAPassedOverHubThatNoVoucherOrBorderRemembersIsNotFound(t *testing.T) {
-	t.Parallel()
-	if meetsTheOldHub(t, true, false) {
-		t.Error("the halves have met, so the bug is gone: make this a test of that")
-	}
-}

@@ -38,6 +38,7 @@ func (n *Node) tellLinks() {
 		Followers: keysOf(n.peers, n.follows),
 		Silent:    keysOf(n.peers, n.missed),
 		Border:    n.border || len(n.far) > 0,
+		Budgets:   n.budgets(),
 	}}
 	if !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l

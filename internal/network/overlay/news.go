@@ -129,6 +129,8 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 			n.recheck(p, now+n.afterOrder(p))
 		}
 	}
+	n.flood.wanted = true
+	n.beginFlood()
 }
 
 // rises reports whether an order from a peer has yet to reach the hubs. A hub tells its own sources

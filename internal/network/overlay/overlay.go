@@ -78,6 +78,7 @@ type Node struct {
 	looking
 	consulting
 	news
+	uplink gauge
 	// nearRTT and farRTT stand in for the round trip to a peer that has not answered yet.
 	nearRTT, farRTT timing.RTT
 	// movedAt is when the device started or last moved, and busyUntil when checks go back to the idle pace.
@@ -127,9 +128,11 @@ func (n *Node) Tick(now time.Duration) {
 	for _, p := range n.peers {
 		n.listen(p)
 	}
+	n.tendCongestion()
 	n.choose()
 	n.judge()
 	n.look()
+	n.beginFlood()
 	n.peers = slices.DeleteFunc(n.peers, n.forget)
 	for _, p := range n.peers {
 		n.tend(p)

@@ -81,6 +81,7 @@ type peer struct {
 	names                          []byte
 	repeats                        int
 	tradedAt, behindAt             time.Duration
+	congestion
 }
 
 const lateAfter, silentAfter = 2, 4
@@ -198,7 +199,7 @@ func (n *Node) tend(p *peer) {
 		if replaced || dead || n.view.IsBarred(p.key) {
 			n.hangUp(p)
 		}
-	case p.linkable && p.link == unlinked && there:
+	case p.linkable && p.link == unlinked && there && !n.isTight(p):
 		if n.due(max(p.wantedAt+n.steadyAfter(p), p.dials.At)) && p.dials.Take(n.now, timing.Round, timing.Forget) {
 			p.link, n.out.Dial = dialling, append(n.out.Dial, p.key)
 		}

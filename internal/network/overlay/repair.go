@@ -23,6 +23,7 @@ const (
 func (n *Node) resend(p *peer) {
 	unseen := n.spreadAt > p.answerTo && p.digest != n.digest()
 	switch {
+	case n.uplink.level > 0 || p.level > 0: // there it would not
 	case n.chases(p):
 		n.trade(p.key, p.digest)
 	case unseen && n.now-n.spreadAt < timing.Early && n.view.Known(p.key):

@@ -33,6 +33,8 @@ type world struct {
 	drops func(from, to *device, s Send) bool
 	// forge may change a message that is about to be sent.
 	forge func(from *device, m *Message)
+	// queues holds how long what some devices send off site waits in their uplinks.
+	queues map[*device]time.Duration
 	// dials counts the links made.
 	dials int
 }
@@ -175,7 +177,7 @@ func (w *world) delay(a, b *device) time.Duration {
 	if a.site == b.site {
 		return time.Millisecond
 	}
-	return rtt / 2
+	return rtt/2 + w.queues[a]
 }
 
 func (w *world) passes(from, to *device, s Send) bool {

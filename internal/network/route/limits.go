@@ -25,6 +25,8 @@ const shunEvery, shunBurst = 5 * time.Second, 16
 type limits struct {
 	rounds, newcomers, shuns, sweeps *rate.Limiter
 	seed                             uint64
+	// budgets has one for each congested hub.
+	budgets map[wire.Key]*rate.Limiter
 	// sources is shared by hosts that hash alike, so that forging them costs no memory.
 	sources [256]*rate.Limiter
 	// asked is when a source, hashed likewise, was last asked who it is.
@@ -36,6 +38,7 @@ func newLimits(seed uint64) limits {
 	return limits{
 		seed: seed, rounds: rate.NewLimiter(roundsPerSecond, 10*roundsPerSecond), newcomers: rate.NewLimiter(1000, 2000),
 		shuns: rate.NewLimiter(rate.Every(shunEvery), shunBurst), sweeps: rate.NewLimiter(roundsPerSecond, sweepBurst),
+		budgets: map[wire.Key]*rate.Limiter{},
 	}
 }
 

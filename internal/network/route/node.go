@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
@@ -89,6 +90,7 @@ func (n *Node) Flush() Effects {
 	for _, p := range n.changed {
 		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
 	}
+	n.keepToBudgets()
 	out := n.out
 	out.Changed = out.Changed || n.site.Changed || n.site.BordersChanged
 	n.out, n.changed, n.site.Changed, n.site.BordersChanged = Effects{}, nil, false, false
@@ -230,13 +232,16 @@ func (n *Node) At(now time.Duration) *Node { n.begin(now); return n }
 func (n *Node) Surroundings() directory.Surroundings {
 	return directory.Surroundings{
 		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), LANs: n.site.LANs(n.view),
-		Hubs: n.hubs(), FormerHubs: n.dir.FormerHubs(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
+		Hubs: n.hubs(), FormerHubs: n.dir.FormerHubs(), Unrecorded: n.dir.Unrecorded(),
+		OwnWayOut: n.self.ownWayOut, Moves: n.moves,
 	}
 }
 
-// Partners lists, in order, the peers with which a tunnel is in use.
+// Partners lists the peers with which a tunnel is in use, the most lately heard first.
 func (n *Node) Partners() (keys []wire.Key) {
-	for _, p := range n.sorted(func(p *peer) bool { return n.now-min(p.usedAt, p.heard) < timing.Idle && !n.view.IsBarred(p.key) }) {
+	partners := n.sorted(func(p *peer) bool { return n.now-min(p.usedAt, p.heard) < timing.Idle && !n.view.IsBarred(p.key) })
+	slices.SortStableFunc(partners, func(a, b *peer) int { return cmp.Compare(b.heard, a.heard) })
+	for _, p := range partners {
 		keys = append(keys, p.key)
 	}
 	return keys

@@ -45,6 +45,7 @@ func (n *Node) SetLinks(now time.Duration, l Links) {
 	}
 	n.links, n.silent = l, lists.Set(l.Silent)
 	n.dir.SetLinks(l)
+	n.setBudgets()
 	if returned {
 		n.broadcast(n.site.Beacon(lan.UplinkBack, 0), n.site.Size() > 0)
 		n.recheck()

@@ -19,7 +19,8 @@ func (m *Mux) send(to wire.Key, kind packet.Type, bodies ...[]byte) {
 	if kind == packet.Tunnel && e != nil && e.Relayed {
 		m.recent.keep(m.now(), v, to, bodies)
 	}
-	if next == nil || e.Key != to {
+	budgeted := kind == packet.Link && len(m.links.Load().Budgets) > 0
+	if next == nil || e.Key != to || budgeted {
 		m.stepFor(&packet.Packet{Type: kind}, func(now time.Duration) {
 			for _, body := range bodies {
 				m.node.SendPacket(now, to, packet.Packet{Type: kind, Body: body})

@@ -95,3 +95,29 @@ func TestSeedsThatMissedTheirCutOff(t *testing.T) {
 		})
 	}
 }
+
+// The vouchers retried for minutes without a quorum for one entry, so each round had come to last 20 s or more when the faults ended.
+func TestASealFollowsSoonAfterALongStall(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{520146, 606172} {
+		if r := Run(seed, Options{Design: Shipped}); r.Misses[Sealed] != "" {
+			t.Error(r)
+		}
+	}
+}
+
+// All four hubs of 29 and of 38 sites are thinned to 256 kbit/s, which one removal fills for seconds.
+func TestRemovalsCrossHubsWhoseUplinksAreThin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
+	for seed, o := range map[uint64]Options{707443: {}, 19: {Size: Medium, Hubs: 4, Lease: 48 * time.Hour, Fault: ThinHubs}} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			o.Design = Shipped
+			if r := Run(seed, o); r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[NoCrash] != "" {
+				t.Error(r)
+			}
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// impair has a hub's uplink delay what it sends, and lose two datagrams in three, as an order passes.
+func impair(t *testing.T, queue time.Duration, lossy bool) (w *world, hub *device) {
+	w = settled(t, 4, slices.Repeat([]int{1}, 80)...)
+	hub, sent := w.devices[0], 0
+	w.queues = map[*device]time.Duration{hub: queue}
+	w.drops = func(from, _ *device, _ Send) bool {
+		if from == hub {
+			sent++
+		}
+		return lossy && from == hub && sent%3 != 0
+	}
+	hub.sign()
+	w.pass(2 * time.Second)
+	return w, hub
+}
+
+func TestNeitherLossNorDelayAloneIsCongestion(t *testing.T) {
+	t.Parallel()
+	for queue, lossy := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
+		if _, hub := impair(t, queue, lossy); len(hub.told.Budgets) > 0 {
+			t.Errorf("with a queue of %v the hub has a budget", queue)
+		}
+	}
+}
+
+func TestCallersKeepToACongestedHubsBudgetUntilItEases(t *testing.T) {
+	t.Parallel()
+	w, hub := impair(t, 200*time.Millisecond, true)
+	w.pass(20 * time.Second)
+	warned := func(d *device) bool { return d.told.Budgets[hub.key] > 0 }
+	if hub.told.Budgets[hub.key] != worstCongestion.budget() || !slices.ContainsFunc(w.devices[4:], warned) {
+		t.Fatalf("the hub has the budgets %v, or no caller knows", hub.told.Budgets)
+	}
+	dials := func(from, to *device, s Send) bool {
+		return to == hub && s.Way == Wide && from.byKey[hub.key].level >= tight
+	}
+	if n := w.count(20*time.Second, dials); n > 0 {
+		t.Errorf("callers that knew tried it %d times by TCP", n)
+	}
+	w.queues, w.drops = nil, nil
+	if w.pass(time.Duration(worstCongestion)*2*easeAfter + 2*gaugeFor); slices.ContainsFunc(w.devices, warned) {
+		t.Error("a budget has outlasted the congestion")
+	}
+}
