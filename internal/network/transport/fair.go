@@ -3,13 +3,19 @@ package transport
 import (
 	"math/bits"
 	"sync"
+	"time"
 
+	pacing "qmesh/internal/base/pace"
 	"qmesh/internal/network/packet"
 )
 
 // A fairQueue gives each sender an equal share of what leaves it, and of its room. Its user holds a lock.
 type fairQueue[T any] struct {
-	shares map[packet.ID]*share[T]
+	// patience is how long an item may wait while the queue is overloaded. Zero is for ever.
+	patience time.Duration
+	backlog  pacing.Backlog
+	start    time.Time
+	shares   map[packet.ID]*share[T]
 	// turns lists the shares that hold something, the next to be served first.
 	turns []*share[T]
 	cost  int
@@ -27,6 +33,7 @@ type share[T any] struct {
 type costed[T any] struct {
 	item T
 	cost int
+	at   time.Duration
 	next *costed[T]
 }
 
@@ -46,7 +53,7 @@ func (q *fairQueue[T]) push(from packet.ID, item T, size int) {
 	if !ok {
 		c = new(costed[T])
 	}
-	c.item, c.cost = item, max(size, smallBuffer)
+	c.item, c.cost, c.at = item, max(size, smallBuffer), q.now()
 	s := q.shares[from]
 	if s != nil {
 		s.last.next = c
@@ -60,10 +67,29 @@ func (q *fairQueue[T]) push(from packet.ID, item T, size int) {
 	s.last, s.cost, q.cost = c, s.cost+c.cost, q.cost+c.cost
 }
 
-func (q *fairQueue[T]) pop() (item T, ok bool) {
-	if len(q.turns) == 0 {
-		return item, false
+func (q *fairQueue[T]) now() time.Duration {
+	if q.start.IsZero() {
+		q.start = time.Now()
 	}
+	return time.Since(q.start)
+}
+
+// pop passes over the items that are late.
+func (q *fairQueue[T]) pop() (item T, ok bool) {
+	now := q.now()
+	q.backlog.Took(now)
+	sheds := q.patience > 0 && q.backlog.Stands()
+	for !ok && len(q.turns) > 0 {
+		next := q.next()
+		item, ok = next.item, !sheds || now-next.at <= q.patience
+	}
+	if len(q.turns) == 0 {
+		q.backlog.Emptied()
+	}
+	return item, ok
+}
+
+func (q *fairQueue[T]) next() costed[T] {
 	for q.turns[0].credit <= 0 {
 		q.turns[0].credit += fairTurn
 		q.turns = append(q.turns[1:], q.turns[0])
@@ -78,7 +104,7 @@ func (q *fairQueue[T]) pop() (item T, ok bool) {
 		delete(q.shares, s.from)
 		q.turns[0], q.turns = nil, q.turns[1:]
 	}
-	return first.item, true
+	return first
 }
 
 // buffers holds spare ones by the power of two that is their capacity.

@@ -79,8 +79,9 @@ func Open(config Config) (*Mux, error) {
 	}
 	m := &Mux{config: config, key: config.Key.Public(), started: time.Now(), socket: socket, changed: make(chan struct{}, 1), slept: config.Clock.Now().Slept}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(), newPacketConn(m), config.Key.Exchange(), nil
+	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(queuePatience), newPacketConn(m), config.Key.Exchange(), nil
 	m.removals.Asks, m.repairs.serial = true, rand.Uint32()
+	m.relay.waiting.patience = queuePatience
 	m.links.Store(new(route.Links))
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails

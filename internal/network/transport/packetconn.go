@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 )
 
 // An Addr is a device's address on PacketConn.
@@ -37,7 +38,7 @@ type packetConn struct {
 }
 
 func newPacketConn(m *Mux) *packetConn {
-	c := &packetConn{m: m, queue: newQueue(), closed: make(chan struct{}), rescheduled: make(chan struct{})}
+	c := &packetConn{m: m, queue: newQueue(timing.Queued), closed: make(chan struct{}), rescheduled: make(chan struct{})}
 	c.close = sync.OnceFunc(func() { close(c.closed) })
 	return c
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
@@ -35,7 +36,9 @@ func newArrival(run packet.Run) arrival {
 	return arrival{run, buf}
 }
 
-func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+func newQueue(patience time.Duration) *queue {
+	return &queue{ready: make(chan struct{}, 1), waiting: fairQueue[arrival]{patience: patience}}
+}
 
 // handOver gives a run of packets to WireGuard or QUIC. With no worker, it copies them into a queue.
 func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *worker) {

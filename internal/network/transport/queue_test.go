@@ -9,7 +9,7 @@ import (
 
 func TestAFloodFromOneMemberCostsTheOthersNothing(t *testing.T) {
 	m := new(Mux)
-	m.tunnels.queue = newQueue()
+	m.tunnels.queue = newQueue(0)
 	const flooder, others = 0, 200
 	arrive := func(member byte) {
 		m.handOver(packet.Tunnel, packet.Run{Data: make([]byte, 1400), Segment: 1400}, packet.Remote{Key: wire.Key{member, 1}}, nil)
@@ -33,7 +33,7 @@ func TestAFloodFromOneMemberCostsTheOthersNothing(t *testing.T) {
 
 func TestASmallDeviceQueuesLittle(t *testing.T) {
 	m := &Mux{config: Config{Small: true}}
-	m.tunnels.queue = newQueue()
+	m.tunnels.queue = newQueue(0)
 	run := packet.Run{Data: make([]byte, 1400), Segment: 1400}
 	for range queueRoom / smallBuffer {
 		m.handOver(packet.Tunnel, run, packet.Remote{}, nil)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 )
@@ -24,9 +25,10 @@ func (r receiver) Moved() {
 func (r receiver) Regulars() (regulars []Regular) {
 	l, v := r.m.links.Load(), r.m.config.View()
 	keys := slices.Concat(l.Sources, l.Silent, l.Followers) // a flood drowns checks, so a source may seem silent
+	keys = directory.AppendNew(keys[:min(len(keys), maxRegulars)], r.m.table.lastHeard(v, maxRegulars)...)
 	for _, key := range keys[:min(len(keys), maxRegulars)] {
 		if p := r.m.pair(key); p != nil && v.Known(key) {
-			regulars = append(regulars, Regular{key, p.Ticket})
+			regulars = append(regulars, Regular{key, p.Ticket, r.m.table.addrOf(key)})
 		}
 	}
 	return regulars

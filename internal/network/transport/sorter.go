@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 	"qmesh/internal/network/udp"
 )
 
@@ -23,7 +25,23 @@ const (
 	// RemovalQueue takes orders and signatures, and leaves the checks in their lane's queue.
 	RemovalQueue
 	queues
+	// spills is how many of them have a spill. Their sockets follow the queues', in the same order.
+	spills = RemovalQueue
 )
+
+// An overloaded device drops a tunnel's packet that has waited socketPatience in the kernel, or queuePatience after that.
+const socketPatience, queuePatience = 600 * time.Millisecond, 300 * time.Millisecond
+
+// patienceOf returns how long a packet may wait in an overloaded queue, given the time for tunnels. Zero is for ever.
+func patienceOf(queue int, tunnels time.Duration) time.Duration {
+	switch queue {
+	case RemovalQueue:
+		return 0
+	case int(packet.DataLane):
+		return tunnels
+	}
+	return timing.Queued
+}
 
 const (
 	// Each Regular may put removalRate packets a second into RemovalQueue, and so may all other senders together.
@@ -34,10 +52,12 @@ const (
 	maxRegulars = 250
 )
 
-// A Regular is a peer from which this device expects removals.
+// A Regular is a peer from which this device expects removals and checks.
 type Regular struct {
 	Key    wire.Key
 	Ticket packet.Ticket
+	// Addr is where it has answered from, if that is not through a relay.
+	Addr netip.AddrPort
 }
 
 // A pass lets packets into RemovalQueue. It is a Regular's Ticket or, since release 58bc3ff sends none, the start
@@ -61,14 +81,17 @@ func (r Regular) passes() []pass {
 // A Sorter divides one port's packets among queues, so that none waits behind another kind. It writes the
 // rule as a BPF program, which Linux runs in the kernel. Elsewhere the port's one reader runs it.
 type Sorter struct {
-	// Conns has a socket for each queue if the kernel sorts, and otherwise just one.
+	// Conns has a socket for each queue and each spill if the kernel sorts, and otherwise just one.
 	Conns  []*udp.Conn
 	offset uint32
 	vm     atomic.Pointer[bpf.VM]
 
 	mu sync.Mutex
-	// budgets has an entry for each pass. Until all other senders have overrun theirs, there is no other.
+	// budgets has an entry for each pass. Until there is a flood, only the zero pass has one.
 	budgets map[pass]*budget
+	floods  floods
+	// reviewing is set while review is due to run.
+	reviewing bool
 }
 
 type budget struct {
@@ -85,6 +108,28 @@ func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
 	s := newSorter(conn, offset)
 	s.Conns = shareInKernel(conn, s.program())
 	return s
+}
+
+// Guard bounds the sockets' queues in time, and has them watched for floods. Call it before any is read.
+func (s *Sorter) Guard(r Receiver) {
+	for i, conn := range s.Conns {
+		if len(s.Conns) == 1 || i == RemovalQueue {
+			continue
+		}
+		var senders census
+		conn.SetBound(udp.Bound{Patience: patienceOf(i%queues, socketPatience), Overflowed: func(m udp.Message) bool {
+			if i >= queues {
+				return false
+			}
+			counts := senders.count(m, s.offset)
+			if counts != nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.shutOut(r, func(until time.Time) { s.floods.blame(i, counts, until) })
+			}
+			return counts == nil
+		}})
+	}
 }
 
 func newSorter(conn *udp.Conn, offset uint32) *Sorter {
@@ -119,13 +164,19 @@ func (s *Sorter) Admit(data []byte, segment int, r Receiver) bool {
 		if b.shut() || b.AllowN(now, cost) {
 			return !b.shut()
 		}
-		if !s.flooded() {
-			time.AfterFunc(time.Second, func() { s.review(r) })
-		}
-		b.shutUntil = now.Add(shutFor)
-		s.list(r.Regulars())
-		s.install()
+		s.shutOut(r, func(until time.Time) { b.shutUntil = until })
 	}
+}
+
+// shutOut puts in force what decide does.
+func (s *Sorter) shutOut(r Receiver, decide func(until time.Time)) {
+	if !s.reviewing {
+		s.reviewing = true
+		time.AfterFunc(time.Second, func() { s.review(r) })
+	}
+	s.list(r.Regulars())
+	decide(time.Now().Add(shutFor))
+	s.install()
 }
 
 func (s *Sorter) budgetOf(claim Regular) *budget {
@@ -143,14 +194,17 @@ func (s *Sorter) flooded() bool {
 			return true
 		}
 	}
-	return false
+	return s.floods.any()
 }
 
 // list gives passes to just these regulars.
 func (s *Sorter) list(regulars []Regular) {
 	old := s.budgets
-	s.budgets = map[pass]*budget{{}: old[pass{}]}
+	s.budgets, s.floods.regulars = map[pass]*budget{{}: old[pass{}]}, nil
 	for _, r := range regulars[:min(len(regulars), maxRegulars)] {
+		if r.Addr.IsValid() {
+			s.floods.regulars = append(s.floods.regulars, senderOf(r.Addr, nil))
+		}
 		for _, p := range r.passes() {
 			if s.budgets[p] = old[p]; old[p] == nil {
 				s.budgets[p] = newBudget()
@@ -195,5 +249,5 @@ func (s *Sorter) program() []bpf.Instruction {
 			rules.keys = append(rules.keys, p.value)
 		}
 	}
-	return sortProgram(s.offset, rules)
+	return slices.Concat(s.floods.program(s.offset), sortProgram(s.offset, rules))
 }

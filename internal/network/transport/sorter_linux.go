@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/network/udp"
 )
 
-// shareInKernel returns conn and a socket on the same port for each further queue, or conn alone if the
+// shareInKernel returns conn and a socket on the same port for each further queue and each spill, or conn alone if the
 // kernel will not sort packets among them. conn was bound alone, so a second daemon cannot share the port.
 func shareInKernel(conn *udp.Conn, p program) []*udp.Conn {
 	share := func(_, _ string, raw syscall.RawConn) error {
@@ -25,7 +25,7 @@ func shareInKernel(conn *udp.Conn, p program) []*udp.Conn {
 	if err == nil {
 		err = share("", "", first)
 	}
-	for err == nil && len(conns) < queues {
+	for err == nil && len(conns) < queues+spills {
 		var next net.PacketConn
 		if next, err = (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", conn.LocalAddr().String()); err == nil {
 			conns = append(conns, udp.Wrap(next.(*net.UDPConn)))

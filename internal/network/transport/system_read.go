@@ -18,7 +18,9 @@ func (s *systemSocket) serve(p *systemPort, r Receiver) {
 		s.readers.Go(func() { s.sortByHand(p, r, arrived) })
 		return
 	}
-	for queue, conn := range p.Conns {
+	p.Guard(r)
+	for i, conn := range p.Conns {
+		queue := i % queues
 		take := p.taker(queue, r)
 		read := func() { readUDP(conn, largeBuffer, func(d datagram) { take(nil, arrived(d)) }) }
 		switch queue {
@@ -41,7 +43,7 @@ func (s *systemSocket) sortByHand(p *systemPort, r Receiver, arrived func(datagr
 	}
 	var all [queues]*queue
 	for i := range all {
-		all[i] = newQueue()
+		all[i] = newQueue(patienceOf(i, socketPatience))
 		s.readers.Go(func() { all[i].drain(closed, p.taker(i, r)) })
 	}
 	readUDP(p.Conns[0], largeBuffer, func(d datagram) {

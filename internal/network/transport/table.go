@@ -1,10 +1,15 @@
 package transport
 
 import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
@@ -52,6 +57,26 @@ func (t *table) update(snapshots []route.Snapshot) {
 			}
 		}
 	}
+}
+
+// lastHeard lists some of the members that have answered a challenge directly, those with the latest traffic first.
+func (t *table) lastHeard(v *view.View, most int) []wire.Key {
+	heard := map[wire.Key]int64{}
+	for _, e := range t.byHop.Range {
+		if e := member(v, e.(*entry)); e != nil {
+			heard[e.Key] = e.heard.Load()
+		}
+	}
+	keys := slices.SortedFunc(maps.Keys(heard), func(a, b wire.Key) int { return cmp.Or(cmp.Compare(heard[b], heard[a]), a.Compare(b)) })
+	return keys[:min(len(keys), most)]
+}
+
+// addrOf returns the address of a peer's direct path, or none.
+func (t *table) addrOf(key wire.Key) netip.AddrPort {
+	if e := t.byID.get(packet.IDOf(key)); e != nil {
+		return e.Hop.Addr
+	}
+	return netip.AddrPort{}
 }
 
 // member returns e if it is a member's, and otherwise nil.

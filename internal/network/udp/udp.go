@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"syscall"
+	"time"
 )
 
 // A Datagram is one packet and where it is to go.
@@ -23,13 +24,22 @@ type Datagram struct {
 // A Conn is a UDP socket. Any goroutine may send on it.
 type Conn struct {
 	*net.UDPConn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	bound *bound
+}
+
+// A Bound says what becomes of a socket whose reader cannot keep up.
+type Bound struct {
+	// Patience is the longest that a datagram may then wait.
+	Patience time.Duration
+	// Overflowed is shown the datagrams that are read after the kernel has dropped some, until it returns false.
+	Overflowed func(Message) (more bool)
 }
 
 // Wrap takes over conn.
 func Wrap(conn *net.UDPConn) *Conn {
 	raw, _ := conn.SyscallConn() // fails only for a nil conn
-	return &Conn{conn, raw}
+	return &Conn{UDPConn: conn, raw: raw}
 }
 
 // Control runs f on the socket's descriptor, unless it is closed.

@@ -18,6 +18,7 @@ const quietReads = 16
 
 // A Reader serves one goroutine.
 type Reader struct {
+	room    int
 	data    []byte
 	control [controlSize]byte
 	from    sockaddr
@@ -26,6 +27,7 @@ type Reader struct {
 	attempt func(fd uintptr) bool // r.receive, bound once
 	zones   map[uint32]string
 
+	bound  *bound
 	inARow int
 	size   uintptr
 	errno  unix.Errno
@@ -33,24 +35,41 @@ type Reader struct {
 
 // NewReader returns a Reader of datagrams of up to size bytes.
 func NewReader(size int) *Reader {
-	r := &Reader{data: make([]byte, size), zones: map[uint32]string{}}
+	r := &Reader{room: size, zones: map[uint32]string{}}
 	r.header.Control, r.attempt = &r.control[0], r.receive
-	point(&r.header, &r.from, &r.vector, r.data)
 	return r
 }
 
 // Read waits for a datagram, or for c's deadline or close.
 func (r *Reader) Read(c *Conn) (Message, error) {
-	if err := c.raw.Read(r.attempt); err != nil {
-		return Message{}, err
+	for r.bound = c.bound; ; {
+		if err := c.raw.Read(r.attempt); err != nil {
+			return Message{}, err
+		}
+		if r.errno != 0 {
+			return Message{}, r.errno
+		}
+		m := Message{r.data[:r.size], r.control[:r.header.Controllen], r.sender()}
+		if r.bound == nil || r.bound.keeps(c, m) {
+			return m, nil
+		}
 	}
-	if r.errno != 0 {
-		return Message{}, r.errno
+}
+
+// prepare makes the buffer once there is something to read. Many of a port's sockets never get a datagram.
+func (r *Reader) prepare(fd uintptr) (ready bool) {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, 0, 0, unix.MSG_PEEK, 0, 0); errno == unix.EAGAIN {
+		return false
 	}
-	return Message{r.data[:r.size], r.control[:r.header.Controllen], r.sender()}, nil
+	r.data = make([]byte, r.room)
+	point(&r.header, &r.from, &r.vector, r.data)
+	return true
 }
 
 func (r *Reader) receive(fd uintptr) (done bool) {
+	if r.data == nil && !r.prepare(fd) {
+		return false
+	}
 	r.header.Namelen = unix.SizeofSockaddrInet6
 	r.header.SetControllen(controlSize)
 	if r.inARow < quietReads {
@@ -60,7 +79,9 @@ func (r *Reader) receive(fd uintptr) (done bool) {
 		r.size, _, r.errno = unix.Syscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&r.header)), 0)
 	}
 	if r.errno == unix.EAGAIN {
-		r.inARow = 0
+		if r.inARow = 0; r.bound != nil {
+			r.bound.emptied()
+		}
 	}
 	return r.errno != unix.EAGAIN
 }

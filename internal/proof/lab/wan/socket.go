@@ -224,6 +224,7 @@ func (s *socket) flush(f *framer) {
 
 func (s *socket) Serve(r transport.Receiver) {
 	var readers sync.WaitGroup
+	s.Guard(r)
 	for i, conn := range s.Conns {
 		l := &lane{socket: s, removals: i == transport.RemovalQueue}
 		if read := func() { l.serve(conn, r) }; l.removals {
