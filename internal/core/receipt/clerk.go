@@ -18,8 +18,9 @@ const (
 	maxList = 128
 	// quiet is the least time that a receipt waits, so that it never competes with its order.
 	quiet = 500 * time.Millisecond
-	// turn is each device's share of the time over which a large site leaves its receipts.
-	turn = 5 * time.Millisecond
+	// A site leaves its receipts within quiet, and one turn more for each device past the first burst.
+	// So its voucher gets about 20 a second, however large it is.
+	turn, burst = 50 * time.Millisecond, 100
 	// maxRemembered is how many recent removals a device knows the time of.
 	maxRemembered = 1024
 )
@@ -115,7 +116,8 @@ func (c *Clerk) Synced(now time.Duration) {
 	}
 	if len(c.owed) == 0 {
 		self := c.self.Public()
-		c.owedAt = now + quiet + max(quiet, turn*time.Duration(c.facts.Neighbours))*time.Duration(self[0])/256
+		spread := quiet + turn*time.Duration(max(0, c.facts.Neighbours-burst))
+		c.owedAt = now + quiet + spread*time.Duration(self[0])/256
 	}
 	// Past one message's worth, receipts are signed only on demand.
 	c.owed = append(c.owed, c.fresh[:min(len(c.fresh), maxList-len(c.owed))]...)

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/lan"
 	"qmesh/internal/network/timing"
 )
 
@@ -25,6 +26,9 @@ type own struct {
 	since time.Duration
 	place float64
 	eager bool
+	// reachedBy is a neighbour that has held a record which names it as a border. It can pass on whatever
+	// comes for this device, so at a large site it is spared each change of the other borders.
+	reachedBy wire.Key
 	// published has an entry for each voucher that should hold record.
 	published map[wire.Key]*publication
 }
@@ -117,7 +121,8 @@ func (d *Directory) publish() (next time.Duration) {
 		published[key] = pub
 		free := d.site.Near(key) || slices.Contains(d.links.Sources, key) || d.voucher
 		goesFirst := i == 0 && o.eager && hasWay
-		if !free && !goesFirst && d.now < turn {
+		spared := key == o.reachedBy && d.site.Size() > lan.Large
+		if waits := spared || !free && !goesFirst; waits && d.now < turn {
 			next = min(next, turn)
 			continue
 		}
@@ -139,6 +144,9 @@ func (d *Directory) publish() (next time.Duration) {
 func (d *Directory) acknowledged(holder wire.Key, seq uint64) {
 	if pub := d.own.published[holder]; pub != nil && seq == d.own.record.Seq {
 		*pub = publication{held: true, retry: timing.Backoff{At: d.now + timing.Republish}}
+		if slices.Contains(d.own.record.Borders, holder) {
+			d.own.reachedBy = holder
+		}
 	}
 }
 
@@ -166,6 +174,7 @@ func (d *Directory) Moved() {
 		r.retry = timing.Backoff{}
 	}
 	d.own.published, d.own.signing, d.own.eager = nil, timing.Backoff{}, true
+	d.own.reachedBy = wire.Key{}
 }
 
 // takeOwn handles a holder's copy of this device's record.

@@ -47,6 +47,9 @@ const (
 	UplinkBack
 )
 
+// Large is the number of neighbours past which a device paces what would otherwise grow with its site.
+const Large = 100
+
 const (
 	// greetings is how many times a newcomer asks everyone, unless enough reply.
 	greetings, enough = 3, 3
@@ -67,7 +70,7 @@ type neighbour struct {
 type Site struct {
 	// Prefixes holds this machine's addresses, each with its subnet's length.
 	Prefixes []netip.Prefix
-	// Changed is set when Nearby changes, and BordersChanged when Borders does. The caller clears them.
+	// Changed is set when Nearby changes, and BordersChanged when Borders does. Reported clears the first, and the caller the second.
 	Changed, BordersChanged bool
 
 	self       wire.Key
@@ -80,6 +83,7 @@ type Site struct {
 	greeted int
 	// next is when this device's beacon is due, and called when any device last called for another.
 	next, called time.Duration
+	reported     time.Duration
 }
 
 // New returns the site of a device that has just started.
@@ -117,6 +121,18 @@ func (s *Site) Near(key wire.Key) bool { return s.neighbours[key] != nil }
 
 // Size counts the neighbours.
 func (s *Site) Size() int { return len(s.neighbours) }
+
+// ReportAt is when a change of Nearby may next be passed on. Choosing links again takes time for each neighbour, and
+// a whole site may be arriving, so a large one gathers the changes. The work in a second is then the same at any size.
+func (s *Site) ReportAt() time.Duration {
+	if s.Size() <= Large {
+		return 0
+	}
+	return s.reported + time.Duration(s.Size())*time.Millisecond
+}
+
+// Reported says that the change has been passed on.
+func (s *Site) Reported(now time.Duration) { s.Changed, s.reported = false, now }
 
 // Nearby lists, in order, the neighbours that are not barred. Anyone on the LAN can add to it.
 func (s *Site) Nearby(v *view.View) []wire.Key {

@@ -31,8 +31,18 @@ type limits struct {
 	sources [256]*rate.Limiter
 	// asked is when a source, hashed likewise, was last asked who it is.
 	// Its size bounds how fast a server that has restarted can find its clients: at 10,000 a second.
-	asked [1024]time.Duration
+	asked [1024]asked
 }
+
+// asked counts the questions that one source has been asked in a row, the last of them at some time.
+type asked struct {
+	at     time.Duration
+	source uint16
+	count  uint8
+}
+
+// A source that has left eagerWho questions unanswered, as a removed device must, is asked once a second.
+const eagerWho = 30
 
 func newLimits(seed uint64) limits {
 	return limits{
@@ -84,11 +94,16 @@ func (n *Node) Admit(now time.Duration, from Hop, newcomer bool) bool {
 
 // mayAskWho keeps a stream from an unknown source from drawing a question for each packet.
 func (n *Node) mayAskWho(from path, claimed packet.ID) bool {
-	slot := &n.limits.asked[n.limits.slot(from, uint64(from.Addr.Port())^uint64(claimed))%len(n.limits.asked)]
-	if n.now-*slot < timing.Who {
+	source := n.limits.slot(from, uint64(from.Addr.Port())^uint64(claimed))
+	last := &n.limits.asked[source%len(n.limits.asked)]
+	since, same := n.now-last.at, last.source == uint16(source)
+	switch {
+	case since < timing.Who, same && last.count == eagerWho && since < time.Second:
 		return false
+	case !same || since > timing.Early:
+		last.count = 0
 	}
-	*slot = n.now
+	*last = asked{n.now, uint16(source), min(last.count+1, eagerWho)}
 	return true
 }
 

@@ -21,3 +21,20 @@ func TestARestartedServerAsksMostOfItsClientsInASecond(t *testing.T) {
 		t.Errorf("it asked %d of %d", len(asked), clients)
 	}
 }
+
+func TestASourceThatNeverAnswersIsAskedSeldom(t *testing.T) {
+	n, thief := &Node{limits: newLimits(1), now: epoch}, path{Hop: Hop{Addr: netip.MustParseAddrPort("192.0.2.1:1")}}
+	askedIn := func(length time.Duration) (asked int) {
+		for end := n.now + length; n.now < end; n.now += 10 * time.Millisecond {
+			if n.mayAskWho(thief, 0) {
+				asked++
+			}
+		}
+		return asked
+	}
+	first, _, later := askedIn(time.Second), askedIn(time.Minute), askedIn(10*time.Second)
+	n.now += time.Minute
+	if again := askedIn(time.Second); first != 10 || later != 10 || again != 10 {
+		t.Errorf("asked %d times in the first second, %d in ten later ones, and %d after a silence", first, later, again)
+	}
+}

@@ -52,6 +52,8 @@ type Node struct {
 	self   self
 	limits limits
 	moves  int
+	// crowd counts the neighbours that have a tunnel to this device.
+	crowd int
 
 	started, deadline, ticked, choresAt, swept time.Duration
 }
@@ -87,13 +89,17 @@ func (n *Node) Flush() Effects {
 	if n.dir.Outranked() || n.site.BordersChanged {
 		n.review(timing.Settle)
 	}
+	if n.site.Changed && n.due(n.site.ReportAt()) {
+		n.out.Changed = true
+		n.site.Reported(n.now)
+	}
 	for _, p := range n.changed {
 		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
 	}
 	n.keepToBudgets()
 	out := n.out
-	out.Changed = out.Changed || n.site.Changed || n.site.BordersChanged
-	n.out, n.changed, n.site.Changed, n.site.BordersChanged = Effects{}, nil, false, false
+	out.Changed = out.Changed || n.site.BordersChanged
+	n.out, n.changed, n.site.BordersChanged = Effects{}, nil, false
 	return out
 }
 
@@ -185,6 +191,7 @@ func (n *Node) broadcast(beacon packet.Packet, ok bool) {
 
 func (n *Node) chores() {
 	n.dir.Review()
+	n.countCrowd()
 	n.describe()
 	if own := n.findOwnWayOut(); own != n.self.ownWayOut {
 		n.self.ownWayOut, n.out.Changed = own, true

@@ -67,6 +67,7 @@ func (n *Node) touch(p *peer) {
 
 func (n *Node) snapshot(p *peer) Snapshot {
 	s := Snapshot{Key: p.key, Limit: p.mtu.limit, Relayed: p.path.relayed(), Hops: slices.Clone(p.proven), Gone: n.find(p.key) != p}
+	s.Turn = turnAmong(n.crowdAt(p))
 	if !p.searching() {
 		s.Hop, s.Relays = p.path.Hop, slices.Clone(p.path.through())
 	}

@@ -29,6 +29,8 @@ type probe struct {
 	// Avoid names the relayed paths that the sender has stopped trusting with this pair. In an answer by UDP it may name that path.
 	Avoid   []packet.ID `cbor:"8,keyasint,omitempty"`
 	Padding []byte      `cbor:"9,keyasint,omitempty"`
+	// Crowd is how many neighbours have tunnels to the sender, if they are many.
+	Crowd uint16 `cbor:"10,keyasint,omitzero"`
 }
 
 // A challenge can be answered only by the peer that it was sent to, and only from
@@ -90,6 +92,9 @@ func (n *Node) receiveProbe(p *peer, body []byte, r path) error {
 	current := answers && n.now-pr.Answer.At < timing.AnswerWithin && pr.Answer == n.newChallenge(p, r.Hop, pr.Answer.At)
 	if !current && !familiar && !n.allowSource(r) {
 		return nil
+	}
+	if pr.Crowd > 0 {
+		n.takeCrowd(p, pr.Crowd)
 	}
 	if r.relayed() && len(pr.Punch) > 0 {
 		n.joinPunch(p, pr)

@@ -164,6 +164,9 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 	if pkt.Channel != packet.Probes {
 		n.follow(p, from, &pkt)
 	}
+	if forTunnel(&pkt) {
+		n.tellCrowd(p)
+	}
 	var err error
 	switch member := n.view.Known(p.key); {
 	case pkt.Channel == packet.Probes:

@@ -73,6 +73,8 @@ type Snapshot struct {
 	Relayed bool
 	// Hops lists where the peer has proved to be.
 	Hops []Hop
+	// Turn is the least time between two questions to the peer about a tunnel, if it is crowded.
+	Turn time.Duration
 	// Gone is set once the peer is forgotten.
 	Gone bool
 }

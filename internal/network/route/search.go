@@ -37,6 +37,7 @@ type tunnel struct {
 	lookedUp time.Duration
 	improving
 	sparing
+	crowding
 }
 
 // A search looks for a path to one peer, in rounds. The first waits for a timeout if there is a path to doubt.
@@ -83,7 +84,7 @@ func (n *Node) release(p *peer, lost func(held) bool) {
 // timeout is how long p may take to answer. Other peers beyond the LAN stand in for one that has not yet.
 func (n *Node) timeout(p *peer) time.Duration {
 	if p.rtt != 0 || n.site.Near(p.key) {
-		return p.rtt.Timeout()
+		return max(p.rtt.Timeout(), min(time.Duration(n.crowdAt(p))*crowdPatience, timing.MaxTimeout))
 	}
 	return n.self.rtt.Timeout()
 }
@@ -96,8 +97,9 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	}
 	n.leaveBarred(p)
 	silence, message := n.now-p.heard, pkt.Type == packet.Message
-	// A flow that gets no replies is checked less often the more peers there are.
-	trusted := p.oneWay && silence < min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
+	// A flow that gets no replies is checked less often the more peers either end has.
+	ownPace := min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
+	trusted := p.oneWay && silence < max(ownPace, turnAmong(n.crowdAt(p)))
 	if !pkt.Keepalive() && !trusted {
 		p.unanswered++
 	}

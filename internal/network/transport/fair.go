@@ -74,32 +74,36 @@ func (q *fairQueue[T]) now() time.Duration {
 	return time.Since(q.start)
 }
 
-// pop passes over the items that are late.
+// pop passes over the items that are late. Those do not count towards their sender's share.
 func (q *fairQueue[T]) pop() (item T, ok bool) {
 	now := q.now()
 	q.backlog.Took(now)
 	sheds := q.patience > 0 && q.backlog.Stands()
-	for !ok && len(q.turns) > 0 {
-		next := q.next()
-		item, ok = next.item, !sheds || now-next.at <= q.patience
+	for dropped := false; len(q.turns) > 0; dropped = true {
+		for q.turns[0].credit <= 0 {
+			q.turns[0].credit += fairTurn
+			q.turns = append(q.turns[1:], q.turns[0])
+		}
+		s := q.turns[0]
+		first := q.removeFirst()
+		if sheds && now-first.at > q.patience {
+			continue
+		}
+		if s.credit -= first.cost; q.cost == 0 && !dropped {
+			q.backlog.Emptied()
+		}
+		return first.item, true
 	}
-	if len(q.turns) == 0 {
-		q.backlog.Emptied()
-	}
-	return item, ok
+	return item, false
 }
 
-func (q *fairQueue[T]) next() costed[T] {
-	for q.turns[0].credit <= 0 {
-		q.turns[0].credit += fairTurn
-		q.turns = append(q.turns[1:], q.turns[0])
-	}
+func (q *fairQueue[T]) removeFirst() costed[T] {
 	s := q.turns[0]
 	first := *s.first
 	*s.first = costed[T]{}
 	q.spare.Put(s.first)
 	s.first = first.next
-	s.cost, s.credit, q.cost = s.cost-first.cost, s.credit-first.cost, q.cost-first.cost
+	s.cost, q.cost = s.cost-first.cost, q.cost-first.cost
 	if s.first == nil {
 		delete(q.shares, s.from)
 		q.turns[0], q.turns = nil, q.turns[1:]

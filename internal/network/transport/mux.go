@@ -266,6 +266,14 @@ func (m *Mux) Lossy(peer wire.Key) {
 	m.stepIn(tunnelWork, func(now time.Duration) { m.node.Lossy(now, peer) })
 }
 
+// Turn is that of the peer's route.Snapshot. It waits for no lock.
+func (m *Mux) Turn(peer wire.Key) time.Duration {
+	if e := m.table.byID.get(packet.IDOf(peer)); e != nil {
+		return e.Turn
+	}
+	return 0
+}
+
 // Route is route.Node's.
 func (m *Mux) Route(peer wire.Key) route.Route {
 	return ask(m, func(n *route.Node) route.Route { return n.Route(peer) })

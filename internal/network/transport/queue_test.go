@@ -2,6 +2,8 @@ package transport
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
@@ -41,4 +43,36 @@ func TestASmallDeviceQueuesLittle(t *testing.T) {
 	if held := m.tunnels.queue.waiting.cost; held < smallRoom || held > smallRoom+smallBuffer {
 		t.Errorf("%d bytes are held", held)
 	}
+}
+
+func TestAnOverloadedQueueServesNothingLateAndNoLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := fairQueue[time.Time]{patience: queuePatience}
+		for range 500 {
+			for sender := range packet.ID(10) {
+				q.push(sender, time.Now(), 100)
+			}
+			time.Sleep(10 * time.Millisecond)
+			if sent, ok := q.pop(); !ok || time.Since(sent) > queuePatience {
+				t.Fatalf("served: %v, after %v", ok, time.Since(sent))
+			}
+		}
+	})
+}
+
+func TestAPauseCostsAQueueNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := fairQueue[int]{patience: queuePatience}
+		for pause := range 10 {
+			for i := range 100 {
+				q.push(1, i, 100)
+			}
+			time.Sleep(5 * time.Second)
+			for want := range 100 {
+				if got, ok := q.pop(); !ok || got != want {
+					t.Fatalf("after pause %d, item %d is lost", pause, want)
+				}
+			}
+		}
+	})
 }

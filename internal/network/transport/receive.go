@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
@@ -94,18 +95,21 @@ func isTunnel(run packet.Run) bool {
 // pass delivers or relays a run of packets by the table, and reports whether it could. first is the first of them.
 func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker) bool {
 	v := m.config.View()
-	from := member(v, m.table.byHop.get(hop))
+	owner := m.table.byHop.get(hop)
+	from := member(v, owner)
 	trail, rest := first.Relays[:first.Crossed()], first.Relays[first.Crossed():]
 	plain := first.Type == packet.Tunnel && first.Relays == nil && hop.Stream == 0
 	first.Sample = true
 	show := func(now time.Duration) { m.node.Receive(now, hop, first) }
 	switch {
-	case from == nil && plain && m.table.byHop.get(hop) == nil:
+	case owner == nil && plain:
 		// It is a stock phone's, or from a peer whose address has changed. WireGuard can tell.
 		m.handOver(first.Type, run, packet.Remote{Addr: hop.Addr}, w)
 		if first.Body[0] == tunnelData && !m.tunnels.phones.get(hop.Addr) {
 			m.sample(new(atomic.Int64), true, show)
 		}
+	case from == nil && owner != nil && v.IsBarred(owner.Key): // a thief keeps sending, and must not take the node's lock
+		m.counts.drop(wire.ErrBarred)
 	case from == nil:
 		return false
 	case len(rest) == 0:

@@ -30,7 +30,7 @@ const (
 )
 
 // An overloaded device drops a tunnel's packet that has waited socketPatience in the kernel, or queuePatience after that.
-const socketPatience, queuePatience = 600 * time.Millisecond, 300 * time.Millisecond
+const socketPatience, queuePatience = 700 * time.Millisecond, 250 * time.Millisecond
 
 // patienceOf returns how long a packet may wait in an overloaded queue, given the time for tunnels. Zero is for ever.
 func patienceOf(queue int, tunnels time.Duration) time.Duration {
@@ -90,8 +90,9 @@ type Sorter struct {
 	// budgets has an entry for each pass. Until there is a flood, only the zero pass has one.
 	budgets map[pass]*budget
 	floods  floods
-	// reviewing is set while review is due to run.
+	// reviewing is set while review is due to run. installed is the program meanwhile.
 	reviewing bool
+	installed program
 }
 
 type budget struct {
@@ -106,7 +107,9 @@ func (b *budget) shut() bool { return !b.shutUntil.IsZero() }
 // NewSorter takes over conn. Each packet lies offset bytes into its datagram.
 func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
 	s := newSorter(conn, offset)
-	s.Conns = shareInKernel(conn, s.program())
+	if s.Conns = shareInKernel(conn, s.program()); len(s.Conns) > 1 {
+		s.vm.Store(nil)
+	}
 	return s
 }
 
@@ -145,11 +148,18 @@ func (s *Sorter) queueOf(data []byte) int {
 }
 
 func (s *Sorter) install() {
-	if len(s.Conns) > 1 {
-		_ = attach(s.Conns[0], s.program()) // the last program stays, and Admit still drops the excess
+	p := s.program()
+	if slices.Equal(p, s.installed) {
 		return
 	}
-	vm, _ := bpf.NewVM(s.program()) // a test runs it
+	if s.installed = nil; s.reviewing {
+		s.installed = p
+	}
+	if len(s.Conns) > 1 {
+		_ = attach(s.Conns[0], p) // the last program stays, and Admit still drops the excess
+		return
+	}
+	vm, _ := bpf.NewVM(p) // a test runs it
 	s.vm.Store(vm)
 }
 
@@ -173,8 +183,8 @@ func (s *Sorter) shutOut(r Receiver, decide func(until time.Time)) {
 	if !s.reviewing {
 		s.reviewing = true
 		time.AfterFunc(time.Second, func() { s.review(r) })
+		s.list(r.Regulars())
 	}
-	s.list(r.Regulars())
 	decide(time.Now().Add(shutFor))
 	s.install()
 }
@@ -218,21 +228,18 @@ func (s *Sorter) review(r Receiver) {
 	regulars := r.Regulars()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := s.program()
 	s.list(regulars)
 	for _, b := range s.budgets {
 		if time.Now().After(b.shutUntil) {
 			b.shutUntil = time.Time{}
 		}
 	}
-	if s.flooded() {
+	if s.reviewing = s.flooded(); s.reviewing {
 		time.AfterFunc(time.Second, func() { s.review(r) })
 	} else {
 		s.list(nil)
 	}
-	if !slices.Equal(before, s.program()) {
-		s.install()
-	}
+	s.install()
 }
 
 func (s *Sorter) program() []bpf.Instruction {

@@ -20,6 +20,8 @@ const (
 	leastBuffer = 64 << 10
 	// A socket is asked about its drops once it has given fewReads datagrams.
 	fewReads = 32
+	// overflowGap is the least time between two reports of them.
+	overflowGap = 500 * time.Millisecond
 )
 
 // A bound keeps one socket's queue short in time. It belongs to the socket's reader.
@@ -29,15 +31,17 @@ type bound struct {
 	start time.Time
 	// No datagram in the queue is late before fresh, since none is older than the last one that was timed.
 	fresh time.Duration
-	// The reader has taken served bytes in the time since since, and never found the queue empty.
-	served int
-	since  time.Duration
+	// Since it last found the queue empty, the reader has served some bytes and dropped others as late.
+	served, late int
+	since        time.Duration
 	// size is that of the buffer while it is shrunk, and otherwise 0. full is what it was before.
 	size, full int
 	// drops is the kernel's count, as it was reads datagrams ago.
 	drops       uint32
 	reads       int
 	overflowing bool
+	// No overflow is reported before quiet.
+	quiet time.Duration
 }
 
 // SetBound bounds the socket's queue. Call it before the first Read. Reads must then not overlap.
@@ -48,23 +52,23 @@ func (c *Conn) SetBound(b Bound) {
 
 func (b *bound) emptied() {
 	b.Emptied()
-	b.served = 0
+	b.served, b.late = 0, 0
 }
 
 // keeps reports whether the datagram that has just been read is worth serving.
 func (b *bound) keeps(c *Conn, m Message) bool {
 	now := time.Since(b.start)
-	if b.served == 0 {
+	if b.served+b.late == 0 {
 		b.since = now
 	}
 	b.reads++
 	look := b.Took(now)
-	if look && b.reads >= fewReads {
+	if look && b.reads >= fewReads && now >= b.quiet {
 		drops := c.memory()[unix.SK_MEMINFO_DROPS]
 		b.overflowing, b.drops, b.reads = b.overflowing || drops != b.drops, drops, 0
 	}
 	if b.overflowing {
-		b.overflowing = b.Overflowed(m)
+		b.overflowing, b.quiet = b.Overflowed(m), now+overflowGap
 	}
 	if overloaded := b.Stands() || b.size > 0; overloaded && (look || now >= b.fresh) {
 		wait := c.lastWait()
@@ -72,6 +76,7 @@ func (b *bound) keeps(c *Conn, m Message) bool {
 			b.resize(c, now, wait)
 		}
 		if wait > b.Patience {
+			b.late += len(m.Data) + overhead
 			return false
 		}
 	}
@@ -79,20 +84,21 @@ func (b *bound) keeps(c *Conn, m Message) bool {
 	return true
 }
 
-// resize aims at a wait of a third of the patience, and gives the room back as the wait falls.
+// resize aims at a wait of half the patience, and gives the room back as the wait falls. A reader that drops
+// less than it serves keeps all the room, since a small buffer also overflows in each of its pauses.
 func (b *bound) resize(c *Conn, now, wait time.Duration) {
 	took := now - b.since
 	switch {
-	case wait > b.Patience/2 && b.Stands():
+	case wait > b.Patience*3/4 && b.late > b.served:
 		if b.size == 0 {
 			b.full = int(c.memory()[unix.SK_MEMINFO_RCVBUF])
 		}
-		b.setSize(c, int(float64(b.served)*float64(b.Patience/3)/float64(took+1)))
-	case wait < b.Patience/6 && b.size > 0:
+		b.setSize(c, int(float64(b.served)*float64(b.Patience/2)/float64(took+1)))
+	case wait < b.Patience/4 && b.size > 0:
 		b.setSize(c, 2*b.size)
 	}
 	if took > 4*b.Patience { // the reader's speed may change
-		b.served, b.since = b.served/2, now-took/2
+		b.served, b.late, b.since = b.served/2, b.late/2, now-took/2
 	}
 }
 

@@ -42,6 +42,7 @@ type Mux interface {
 	SendTunnel(to packet.Remote, packets ...[]byte)
 	Withheld(peer wire.Key, onlyData bool)
 	Lossy(peer wire.Key)
+	Turn(peer wire.Key) time.Duration
 }
 
 // Config is what New needs. Only Endpoints and WantSecret may be nil. No function may block.

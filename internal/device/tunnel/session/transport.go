@@ -95,7 +95,7 @@ func (s *Session) Sending(now time.Duration) {
 	p.schedule(&p.silentAt, now+silentAfter)
 	if due := p.nextCheck.get(); due == 0 {
 		p.nextCheck.set(now + checkAfter)
-	} else if now >= due && !p.phone {
+	} else if now >= due && !p.phone && now >= due+p.table.cfg.Mux.Turn(p.key) {
 		p.act(func(now time.Duration) { p.sendCheck(s, now) })
 	}
 	if s.needsRenewal(now, wg.RekeyAfterTime) {

@@ -334,6 +334,9 @@ func (n *Node) Withheld(_ wire.Key, onlyData bool) {
 
 func (n *Node) Lossy(wire.Key) { n.LossComplaints.Add(1) }
 
+// Turn says that no peer is crowded.
+func (*Node) Turn(wire.Key) time.Duration { return 0 }
+
 func Everything(*Node, *Node, []byte) bool { return true }
 
 func LeaseUntil(end time.Duration) func(*view.View) {

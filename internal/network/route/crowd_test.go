@@ -1,0 +1,55 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
+	"qmesh/internal/proof/sim/simnet"
+)
+
+// crowded has laptops that each send their gateway a flow that gets no replies, and a session's check every few seconds.
+func crowded(t *testing.T, size int) (w *world, gateway *device, laptops []*device) {
+	w = newWorld(t, 1, []simnet.Uplink{public}, append([]spec{{0, true}}, make([]spec, size)...))
+	gateway, laptops = w.devices[0], w.devices[1:]
+	w.wait(3 * time.Second)
+	for _, d := range laptops {
+		w.every(250*time.Millisecond, func() { d.tunnel(gateway, 100) })
+		w.every(8*time.Second, func() { d.send(gateway, packet.Handshakes, nil) })
+		w.wait(8 * time.Second / time.Duration(size))
+	}
+	w.wait(35 * time.Second)
+	return w, gateway, laptops
+}
+
+func TestACrowdSharesOnePaceOfProbes(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{20, 60, 200} {
+		w, gateway, _ := crowded(t, size)
+		gateway.sent = nil
+		w.wait(30 * time.Second)
+		if rate := gateway.count(packet.Probes) / 30; rate == 0 || rate > 25 {
+			t.Errorf("the gateway of %d answers %d probes a second", size, rate)
+		}
+	}
+}
+
+func TestACrowdDoesNotSearchForAGatewayThatIsOnlySlow(t *testing.T) {
+	t.Parallel()
+	w, gateway, laptops := crowded(t, 120)
+	for _, d := range laptops {
+		d.sent = nil
+	}
+	gateway.deaf = func(route.Hop, packet.Packet) bool { return true }
+	w.wait(time.Second)
+	gateway.deaf = nil
+	w.wait(5 * time.Second)
+	lookups := 0
+	for _, d := range laptops {
+		lookups += min(1, d.count(packet.Lookups))
+	}
+	if lookups > len(laptops)/5 {
+		t.Errorf("%d laptops searched", lookups)
+	}
+}
