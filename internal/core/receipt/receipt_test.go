@@ -210,3 +210,30 @@ func TestARollCallOfAFormatNeedsNoVoucherAndTakesNoOldAnswer(t *testing.T) {
 		t.Errorf("after going back to an earlier release, these read it: %v", got)
 	}
 }
+
+func TestALargeSiteLeavesItsReceiptsAtOnePace(t *testing.T) {
+	for _, size := range []int{300, 1000} {
+		devices := chaintest.Clinics(1, size)
+		var online []string
+		for _, d := range devices {
+			online = append(online, d.Name)
+		}
+		m := newMesh(t, devices, online...)
+		facts := m.facts()
+		facts.Neighbours = size
+		for _, c := range m.clerks {
+			c.Update(facts, []wire.Key{m.Key(thief)})
+			c.Synced(0)
+		}
+		most, total := 0, 0
+		for ; m.now < time.Minute; m.now += 2 * time.Second {
+			for _, c := range m.clerks {
+				_, _ = c.Step(m.now)
+			}
+			most, total, m.flying = max(most, len(m.flying)/2), total+len(m.flying), nil
+		}
+		if most > 50 || total < size-2 {
+			t.Errorf("of %d devices, %d left a receipt, and up to %d in a second", size, total, most)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/lan"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 	"qmesh/internal/proof/sim/simnet"
@@ -51,5 +53,38 @@ func TestACrowdDoesNotSearchForAGatewayThatIsOnlySlow(t *testing.T) {
 	}
 	if lookups > len(laptops)/5 {
 		t.Errorf("%d laptops searched", lookups)
+	}
+}
+
+// At a large site, a gateway that can already reach a device does not hear at once of each new border.
+func TestALargeSitePacesItsRecordsAndItsChoices(t *testing.T) {
+	t.Parallel()
+	const size = 150
+	w := newWorld(t, 1, []simnet.Uplink{public, public}, append([]spec{{0, true}, {1, true}}, make([]spec, size)...))
+	gateway, hub, laptops := w.devices[0], w.devices[1], w.devices[2:]
+	w.wait(3 * time.Second)
+	for _, d := range laptops {
+		d.links.Sources = []wire.Key{gateway.key}
+		d.tellLinks()
+	}
+	w.wait(30 * time.Second)
+	gateway.sent = nil
+	w.link(laptops[0], hub)
+	w.wait(3 * time.Second)
+	atOnce := gateway.count(packet.Records)
+	if w.wait(30 * time.Second); atOnce > size/10 || gateway.count(packet.Records) < size {
+		t.Errorf("the gateway took %d records at once, and %d in the end", atOnce, gateway.count(packet.Records))
+	}
+
+	reports, from := 0, route.Hop{Addr: laptops[0].host.Endpoint(simnet.Port)}
+	for i := range 100 {
+		newcomer := lan.New(keyOf(1000+i), wire.Hash{}, gateway.cfg.Rand)
+		gateway.Receive(w.Now(), from, newcomer.Beacon(lan.AskNobody, 0))
+		if w.wait(10 * time.Millisecond); gateway.Flush().Changed {
+			reports++
+		}
+	}
+	if reports == 0 || reports > 10 {
+		t.Errorf("a hundred arrivals in a second had it choose its links %d times", reports)
 	}
 }

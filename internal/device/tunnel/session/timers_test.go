@@ -177,3 +177,27 @@ func TestSilenceStillStartsAHandshake(t *testing.T) {
 		}
 	})
 }
+
+func TestAFlowWithNoRepliesChecksACrowdedPeerOnlyInItsTurn(t *testing.T) {
+	for turn, most := range map[time.Duration]int64{0: 60, 4 * time.Second: 12} {
+		SimulateCase(t, turn.String(), func(t *testing.T) {
+			w := NewWorld(t, "a", "b")
+			a, b := w.Up("a"), w.Up("b")
+			a.PeersTurn.Store(int64(turn))
+			var checks atomic.Int64
+			w.SetLoss(func(_, _ *Node, body []byte) bool {
+				if n, err := envelope.Decode(body); err == nil && n.Kind == envelope.Check {
+					checks.Add(1)
+				}
+				return false
+			})
+			for range 240 {
+				a.SendTo(b)
+				time.Sleep(250 * time.Millisecond)
+			}
+			if got := checks.Load(); got > most || got < most/3 {
+				t.Errorf("%d checks in a minute", got)
+			}
+		})
+	}
+}

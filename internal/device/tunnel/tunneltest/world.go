@@ -124,6 +124,8 @@ type Node struct {
 	LossComplaints                  atomic.Int64
 	// Stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
 	Stall atomic.Int64
+	// PeersTurn is what Turn returns.
+	PeersTurn atomic.Int64
 }
 
 func (w *World) Prepare(name string, cfg *tunnel.Config) *Node {
@@ -334,8 +336,7 @@ func (n *Node) Withheld(_ wire.Key, onlyData bool) {
 
 func (n *Node) Lossy(wire.Key) { n.LossComplaints.Add(1) }
 
-// Turn says that no peer is crowded.
-func (*Node) Turn(wire.Key) time.Duration { return 0 }
+func (n *Node) Turn(wire.Key) time.Duration { return time.Duration(n.PeersTurn.Load()) }
 
 func Everything(*Node, *Node, []byte) bool { return true }
 
