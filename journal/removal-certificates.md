@@ -61,4 +61,5 @@ It bars, and gives way to the approvers' own. Votes that are short of a quorum a
 - A certificate with no reason takes 749 bytes, where an order took under 700.
 - A device receives 7% more for one removal: 9,534 bytes where it was 8,899, among 140 vouchers.
 - A loose approval spells out its authority too, in about 300 bytes, and needs no date.
-- Format 3's rule stays for logs that have not switched, in the files named `format3_*` and in branches of `book.go` and `standing.go`. So the code grew.
+- Format 3's rule stays for logs that have not switched, in package `removal/format3`. So the code grew.
+  That package holds no state and cannot import the ledger. What needs the ledger's own types stays in files named `format3*.go`: holding dates and checking entries in `chain`, texts in `signer`, and the guessing of deciders in `account`.

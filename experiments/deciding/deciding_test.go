@@ -33,7 +33,7 @@ func (d *device) take(message []byte, short bool) bool {
 	if o := &bundle.Orders[0]; short {
 		o.Sigs = slices.Concat(d.early[chain.RemovalID(o.Keys)], o.Sigs)
 	}
-	keys, _, _ := d.mandate.Bars(d.scope, bundle.Orders, func(wire.Key) bool { return false })
+	keys, _, _ := d.mandate.Format3().Bars(d.scope, bundle.Orders, func(wire.Key) bool { return false })
 	return len(keys) > 0
 }
 

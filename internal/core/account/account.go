@@ -12,6 +12,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -138,7 +139,7 @@ func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire
 	if deciders := d.signers(judges, r.Key); deciders != nil {
 		signers = deciders
 	}
-	if s, ok := chain.StatedReason(chain.SignaturesIn(d.Certificate)); ok {
+	if s, ok := removal.StatedReason(chain.SignaturesIn(d.Certificate)); ok {
 		r.Reason = cmp.Or(r.Reason, s.Reason.Text)
 	}
 	var withdrew, rejected, late []wire.Key

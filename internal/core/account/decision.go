@@ -68,10 +68,10 @@ func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Ke
 		return admins
 	}
 	verified := wire.Scope{Scheme: func([]wire.Claim) bool { return true }}
-	if keys, _, _ := judges.Bars(verified, d.Orders, func(other wire.Key) bool { return other != key }); len(keys) == 0 {
+	if keys, _, _ := judges.Format3().Bars(verified, d.Orders, func(other wire.Key) bool { return other != key }); len(keys) == 0 {
 		return nil
 	}
-	entitled := judges.Signers()
+	entitled := judges.Format3().Signers()
 	var sigs []chain.Signature
 	for _, o := range d.Orders {
 		sigs = append(sigs, lists.Filter(o.Sigs, func(s chain.Signature) bool { return slices.Contains(entitled, s.Admin) })...)

@@ -108,7 +108,7 @@ func (t Tally) checkShape() error {
 		return fmt.Errorf("%w: a change has at most one approval by each admin, in order", wire.ErrMalformed)
 	}
 	for _, a := range t.Approvals {
-		if err := a.Heard.checkShape(); err != nil {
+		if err := a.Heard.CheckShape(); err != nil {
 			return err
 		}
 	}

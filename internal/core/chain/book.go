@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 )
 
 // A Removal is where the removal of one key stands before it is logged.
@@ -111,28 +112,10 @@ func (l *Ledger) Removals() (removals []Removal) {
 
 // Removal is Removals for one key.
 func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: signersOf(append(Standing(l.meantAgainst(key)), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
+	r = Removal{Key: key, Signers: removal.SignersOf(append(Standing(l.meantAgainst(key)), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
 	r.Needs = l.quorumFor(key)
 	r.Outdated = !r.Complete && has(l.book.barred, key)
 	return r, r.Outdated || len(r.Signers) > 0
-}
-
-// completes reports whether the signatures against a key, held or among extra, are a quorum.
-// It counts before it looks at them, since one admin may have signed against many thousands.
-func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
-	count := len(extra)
-	for _, id := range l.book.naming[key] {
-		count += len(l.book.orders[id].Sigs)
-	}
-	return !l.certifies() && count >= l.judge.leastQuorum() && l.judgeOf(key).quorum(l.meantAgainst(key, extra...), key) != nil
-}
-
-// judgeOf returns what judges the held signatures against a key.
-func (l *Ledger) judgeOf(key wire.Key) *Mandate {
-	if l.Barred(key) {
-		return l.judge
-	}
-	return l.judge.strict()
 }
 
 // against returns the signatures, held or among extra, whose admins may sign against a key.
@@ -141,13 +124,13 @@ func (l *Ledger) against(key wire.Key, extra []Signature) []Signature {
 	for _, id := range l.book.naming[key] {
 		sigs = append(sigs, l.book.orders[id].Sigs...)
 	}
-	return slices.DeleteFunc(sigs, func(s Signature) bool { return !l.judge.mayRemove(s.Admin, key) })
+	return slices.DeleteFunc(sigs, func(s Signature) bool { return !l.legacy.MayRemove(s.Admin, key) })
 }
 
 // addOrder is the hot path of a removal. It refuses a repeat before any
 // signature is checked, and checks all new ones in one batch.
 func (l *Ledger) addOrder(o Order) error {
-	if err := o.checkShape(); err != nil {
+	if err := o.CheckShape(); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.logged(key) }) {
@@ -171,7 +154,7 @@ func (l *Ledger) addOrder(o Order) error {
 	if len(fresh) == 0 {
 		return refusal
 	}
-	if err := verifyOrder(l.scope, id, fresh); err != nil {
+	if err := removal.VerifySignatures(l.scope, id, fresh); err != nil {
 		return err
 	}
 	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
@@ -188,7 +171,7 @@ func (l *Ledger) addOrder(o Order) error {
 // takes reports whether a signature is new to a list. It may supersede
 // its admin's, unless that is part of a quorum in which it would not fit.
 func (l *Ledger) takes(id wire.Hash, s Signature) bool {
-	stays := func(held Signature) bool { return held.Admin == s.Admin && !s.supersedes(held) }
+	stays := func(held Signature) bool { return held.Admin == s.Admin && !s.Supersedes(held) }
 	return !slices.ContainsFunc(l.book.orders[id].Sigs, stays) && !l.needed(id, s.Admin, s)
 }
 
@@ -200,20 +183,9 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		}
 		if n.Header.Format >= CertificateFormat && (l.certifies() || n.Header.Removes != RemovalID(n.Removes)) {
 			l.certifyVotes(n)
-			continue
+		} else {
+			l.tallyOrder(n)
 		}
-		o := orderIn(n.Removes, n.Votes)
-		if quorate(&n.Header, n.judges, n.Votes) {
-			fresh := l.news.Fresh.Orders // they travel with the votes
-			l.addComplete(Bundle{Orders: []Order{o}})
-			l.news.Fresh.Orders = fresh
-		}
-		if n.Header.Admins.Position > l.head.Header.Position { // they count once those admins are in office here
-			continue
-		}
-		l.tally(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
-			return !l.takes(n.Header.Removes, s) || l.standing(s.Admin, n.Removes) != nil
-		}))
 	}
 }
 
@@ -239,7 +211,7 @@ func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signat
 
 // join adds new, verified signatures to those held on the same keys.
 func (l *Ledger) join(id wire.Hash, o Order) {
-	l.store(id, Order{Keys: o.Keys, Sigs: l.book.orders[id].Sigs}.with(o.Sigs))
+	l.store(id, Order{Keys: o.Keys, Sigs: l.book.orders[id].Sigs}.With(o.Sigs))
 }
 
 // store files an order and writes it down, or forgets it if it has no signature left.
@@ -291,17 +263,6 @@ func (l *Ledger) enforce(keys []wire.Key) {
 	l.certify(keys)
 }
 
-// obey is enforce for keys whose orders are known to be complete.
-func (l *Ledger) obey(keys []wire.Key) {
-	if len(keys) == 0 {
-		return
-	}
-	l.book.unlogged = sortedSet(slices.Concat(l.book.unlogged, keys))
-	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
-	l.bar(keys)
-	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
-}
-
 // OrdersFor returns few and short held orders that together show what is signed against some keys.
 func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 	chosen := map[wire.Hash]struct{}{}
@@ -315,22 +276,19 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 		for _, id := range ids {
 			sigs = append(sigs, l.book.orders[id].Sigs...)
 		}
-		judge := l.judge.strict() // today's quorum, if it is held, needs no date or handover at the reader
-		if judge.quorum(sigs, key) == nil {
-			judge = l.judgeOf(key)
-		}
-		shown := judge.quorum(sigs, key)
+		judge := l.legacy.Showing(sigs, key, l.Barred(key))
+		shown := judge.Quorum(sigs, key)
 		if shown == nil {
-			shown = Standing(lists.Filter(sigs, func(s Signature) bool { return l.judge.mayRemove(s.Admin, key) }))
+			shown = Standing(lists.Filter(sigs, func(s Signature) bool { return l.legacy.MayRemove(s.Admin, key) }))
 		}
 		var taken []Signature
 		for _, id := range ids {
 			for _, s := range l.book.orders[id].Sigs {
-				if slices.ContainsFunc(shown, s.equal) {
+				if slices.ContainsFunc(shown, s.Equal) {
 					taken, chosen[id] = append(taken, s), struct{}{}
 				}
 			}
-			if len(taken) == len(shown) || judge.quorum(taken, key) != nil {
+			if len(taken) == len(shown) || judge.Quorum(taken, key) != nil {
 				break
 			}
 		}
@@ -339,6 +297,13 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 		orders = append(orders, l.book.orders[id])
 	}
 	return slices.DeleteFunc(orders, l.keepsBack)
+}
+
+// Bar shuts out keys whose orders the caller has seen complete. They stay barred even
+// if those orders were lost with the power, or the admins have changed since.
+func (l *Ledger) Bar(keys []wire.Key) News {
+	l.bar(keys)
+	return l.takeNews()
 }
 
 // bar shuts keys out for good.

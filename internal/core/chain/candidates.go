@@ -116,7 +116,7 @@ func (l *Ledger) checkNewVotes(n *Node, votes []Vote) ([]Vote, error) {
 			return nil, err
 		}
 		if !quorate(&n.Header, n.judges, votes) {
-			others = lists.Filter(others, func(v Vote) bool { return v.signature().supersedes(voteOf(n.Votes, v.Admin).signature()) })
+			others = lists.Filter(others, func(v Vote) bool { return v.signature().Supersedes(voteOf(n.Votes, v.Admin).signature()) })
 		}
 		return append(fresh, others...), nil
 	}

@@ -12,19 +12,20 @@ import (
 	"fmt"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
 // The refusals that this package adds to those of package wire.
 const (
 	// ErrMissing means that an object builds on one that is not held yet.
-	ErrMissing wire.Refusal = "missing-parent"
+	ErrMissing = removal.ErrMissing
 	// ErrInvalid means that a signed entry breaks the rules for its contents.
 	ErrInvalid wire.Refusal = "invalid-entry"
 	// ErrNotAdmin means that a signer is not among the admins who judge the object.
-	ErrNotAdmin wire.Refusal = "not-an-admin"
+	ErrNotAdmin = removal.ErrNotAdmin
 	// ErrRetired means that an entry is void under A6.
-	ErrRetired wire.Refusal = "retired-admins"
+	ErrRetired = removal.ErrRetired
 	// ErrFork means that a sealed history conflicts with the accepted one. It
 	// takes more faulty vouchers than the log tolerates.
 	ErrFork wire.Refusal = "fork"

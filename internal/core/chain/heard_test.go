@@ -54,7 +54,7 @@ func expectNoNeedToHear(t *testing.T, o *chaintest.Org) {
 			t.Errorf("%s: the phone is barred", what)
 		}
 	}
-	if barred, _, err := o.Head.Mandate().Bars(o.Scope, []chain.Order{together}, desk.Barred); len(barred) > 0 || err != nil {
+	if barred, _, err := o.Head.Mandate().Format3().Bars(o.Scope, []chain.Order{together}, desk.Barred); len(barred) > 0 || err != nil {
 		t.Errorf("with no ledger: %v, %v", barred, err)
 	}
 	sealed := o.Sealed(entry)
@@ -172,7 +172,7 @@ func TestAnEntryThatLowersTheQuorumNamesWithdrawals(t *testing.T) {
 		t.Fatal("a withdrawn signature made up the lower quorum")
 	}
 	// Six may have been completed before, where the withdrawal had not been heard.
-	if keys, _, _ := stale.Judge().Bars(o.Scope, []chain.Order{o.Order(victim, o.Admins[:6]...)}, stale.Barred); len(keys) != 1 {
+	if keys, _, _ := stale.Format3().Bars(o.Scope, []chain.Order{o.Order(victim, o.Admins[:6]...)}, stale.Barred); len(keys) != 1 {
 		t.Error("the earlier quorum's order does not stand")
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -57,7 +58,7 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 		withdrew := func(admin wire.Key) bool { return l.Withdrew(admin, key) }
 		willing := lists.Filter(sigs, func(s Signature) bool { return !withdrew(s.Admin) })
 		if len(willing) < len(sigs) && !l.enough(willing, key) && !l.loggedInSpiteOfAWord(key) {
-			found = append(found, LateWithdrawal{Key: key, Admins: lists.Filter(signersOf(sigs), withdrew)})
+			found = append(found, LateWithdrawal{Key: key, Admins: lists.Filter(removal.SignersOf(sigs), withdrew)})
 		}
 	}
 	return found
@@ -65,7 +66,7 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 
 // enough reports whether some signatures, which count together, are a quorum against a key.
 func (l *Ledger) enough(sigs []Signature, key wire.Key) bool {
-	return l.judge.quorum(sigs, key) != nil || slices.ContainsFunc(sigs, func(s Signature) bool { return s.named() && s.Under.K <= len(sigs) })
+	return l.legacy.Quorum(sigs, key) != nil || slices.ContainsFunc(sigs, func(s Signature) bool { return s.Named() && s.Under.K <= len(sigs) })
 }
 
 // loggedInSpiteOfAWord reports whether an admin voted to log a removal after it had said no to that. It does

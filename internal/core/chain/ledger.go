@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/removal"
+	"qmesh/internal/core/removal/format3"
 	"qmesh/internal/core/roster"
 )
 
@@ -56,8 +57,8 @@ type Ledger struct {
 	words  wordBook
 	dates  wordBook
 	boxes  map[wire.Hash]ballotBox // by change
-	// judge is the head's mandate, with the earlier quorums that the dates keep in force.
-	judge  *Mandate
+	// legacy is the head's rule for orders of format 3, with the earlier quorums that the dates keep in force.
+	legacy *format3.Rule
 	judges *removal.Judges
 	// switchedAt is the position of the first entry in format 4, or maxPosition.
 	switchedAt uint64

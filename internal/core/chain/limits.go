@@ -1,6 +1,8 @@
 package chain
 
-import "qmesh/internal/core/roster"
+import (
+	"qmesh/internal/core/removal"
+)
 
 // Limits on what a ledger takes in. None of them holds up a complete removal order.
 const (
@@ -18,7 +20,7 @@ const (
 	spareOpeners = 64
 
 	// MaxOrderList lets an order fit a 4 MiB message. No entry can remove more keys.
-	MaxOrderList = 110_000
+	MaxOrderList = removal.MaxKeys
 	// MaxOrders and MaxOrderKeys bound one admin's signatures on incomplete removal orders, and its withdrawals.
 	MaxOrders    = 4096
 	MaxOrderKeys = 400_000
@@ -35,7 +37,5 @@ const (
 	// trailChunk does the same for old entries' hashes.
 	trailChunk = 16384
 
-	maxPosition  = 1 << 40
-	maxOrderSigs = 400
-	maxHeard     = roster.MaxAdmins
+	maxPosition = removal.MaxPosition
 )

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"slices"
-
 	"qmesh/internal/base/wire"
 )
 
@@ -63,15 +61,6 @@ func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
 		}
 	}
 	return orders
-}
-
-// AsCertificate returns the certificate in the order that an entry's votes make. It is nil
-// in format 3, and for an entry that a reseat adopted while it was short of votes.
-func (o Order) AsCertificate() RemovalCertificate {
-	if o.Sigs = Standing(o.Sigs); !slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.named() && s.Under.K <= len(o.Sigs) }) {
-		return nil
-	}
-	return RemovalCertificate{o}
 }
 
 // loggedOrders keeps the orders in the newest entries, so that a peer cannot have them read again and again.

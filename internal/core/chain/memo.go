@@ -18,7 +18,7 @@ func RememberOrders(scope wire.Scope) wire.Scope {
 // remembered is how many of the newest signatures a memo is sure to hold: a quorum's on each of 100 removals.
 const remembered = 512
 
-// orderLabels starts every message that orderMessage returns.
+// orderLabels starts every message that removal.Message returns.
 var orderLabels = []byte("qmesh/order/")
 
 type orderMemo struct {

@@ -41,7 +41,7 @@ func (l *Ledger) FastJudge() *Judge {
 	if l.certifies() {
 		return &Judge{judges: l.judges}
 	}
-	return &Judge{judges: l.judges, legacy: l.head.mandate}
+	return &Judge{judges: l.judges, legacy: l.head.mandate.Format3()}
 }
 
 // Authorities returns all that the accepted log has had, newest first.
@@ -106,7 +106,7 @@ func (l *Ledger) certifying(key wire.Key) []Signature {
 // Reason returns the reason that the signers give for an unlogged removal, if any.
 func (l *Ledger) Reason(key wire.Key) string {
 	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key))} {
-		if s, ok := StatedReason(sigs); ok {
+		if s, ok := removal.StatedReason(sigs); ok {
 			return s.Reason.Text
 		}
 	}
@@ -130,7 +130,7 @@ func (l *Ledger) SharedReason(keys []wire.Key) (reason string) {
 // quorumFor returns Removal.Needs.
 func (l *Ledger) quorumFor(key wire.Key) int {
 	present, sigs := l.judges.Present(), Standing(l.meantAgainst(key))
-	later := lists.Filter(sigs, func(s Signature) bool { return s.named() && s.Under.Position > present.Position })
+	later := lists.Filter(sigs, func(s Signature) bool { return s.Named() && s.Under.Position > present.Position })
 	if 2*len(later) <= len(sigs) {
 		return present.K
 	}
@@ -166,7 +166,7 @@ func (l *Ledger) addRemovals(all []RemovalCertificate, v *verdict) (later []Remo
 }
 
 func (l *Ledger) addRemoval(c RemovalCertificate) error {
-	if err := c.checkShape(); err != nil {
+	if err := c.CheckShape(); err != nil {
 		return err
 	}
 	if !l.gains(c) {
@@ -183,7 +183,7 @@ func (l *Ledger) addRemoval(c RemovalCertificate) error {
 	var named []wire.Key
 	for _, o := range c {
 		id := RemovalID(o.Keys)
-		o.Sigs = lists.Filter(o.Sigs, func(s Signature) bool { return s.approves() && l.takes(id, s) && l.standing(s.Admin, o.Keys) == nil })
+		o.Sigs = lists.Filter(o.Sigs, func(s Signature) bool { return s.Approves() && l.takes(id, s) && l.standing(s.Admin, o.Keys) == nil })
 		if len(o.Sigs) > 0 {
 			l.join(id, o)
 			named = append(named, o.Keys...)
@@ -196,7 +196,7 @@ func (l *Ledger) addRemoval(c RemovalCertificate) error {
 // uphold keeps a valid certificate, bars its keys, and queues it to be passed on.
 func (l *Ledger) uphold(c RemovalCertificate) {
 	held := l.weigh(c, c.ID())
-	l.disk.put(certificateKey(held.id), c.encode())
+	l.disk.put(certificateKey(held.id), c.Encode())
 	l.fileCertificate(held)
 	outdone := func(earlier RemovalCertificate) bool { return slices.Equal(earlier.Keys(), held.keys) }
 	l.news.Fresh.Removals = append(slices.DeleteFunc(l.news.Fresh.Removals, outdone), c)
@@ -261,21 +261,21 @@ func (l *Ledger) makeCertificate(key wire.Key, more ...Order) RemovalCertificate
 		return nil
 	}
 	if l.Barred(key) {
-		if c := Certify(orders, l.judges, l.judges.Open...); c != nil && lists.Every(c.Keys(), l.Barred) {
+		if c := removal.Certify(orders, l.judges, l.judges.Open...); c != nil && lists.Every(c.Keys(), l.Barred) {
 			return c
 		}
 	}
 	if l.passing() || len(SignaturesIn(orders)) < l.judges.Present().K {
 		return nil
 	}
-	serving := keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) })
-	return Certify(l.Unwithdrawn(serving), l.judges, l.judges.Present())
+	serving := removal.Keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) })
+	return removal.Certify(l.Unwithdrawn(serving), l.judges, l.judges.Present())
 }
 
 // Unwithdrawn returns some orders without the signatures that this ledger has heard taken back.
 func (l *Ledger) Unwithdrawn(orders []Order) (meant []Order) {
 	for _, o := range orders {
-		meant = append(meant, keeping([]Order{o}, func(s Signature) bool { return !l.tookBack(s.Admin, o.Keys) })...)
+		meant = append(meant, removal.Keeping([]Order{o}, func(s Signature) bool { return !l.tookBack(s.Admin, o.Keys) })...)
 	}
 	return meant
 }
@@ -291,7 +291,7 @@ func (l *Ledger) Signed(key wire.Key) []Order {
 		o, taken := l.book.orders[id], Order{Sigs: SignaturesIn(orders)}
 		o.Sigs = lists.Filter(o.Sigs, func(s Signature) bool { return !taken.SignedBy(s.Admin) })
 		if i := slices.IndexFunc(orders, func(other Order) bool { return slices.Equal(other.Keys, o.Keys) }); i >= 0 {
-			orders[i] = orders[i].with(o.Sigs)
+			orders[i] = orders[i].With(o.Sigs)
 		} else if len(o.Sigs) > 0 && len(o.Keys) <= urgentList {
 			orders = append(orders, o)
 		}
@@ -302,7 +302,7 @@ func (l *Ledger) Signed(key wire.Key) []Order {
 // certifyVotes makes a certificate out of a quorum's votes on an entry, so that a saved removal always has one.
 func (l *Ledger) certifyVotes(n *Node) {
 	if slices.ContainsFunc(n.Removes, func(key wire.Key) bool { return l.lacks(key, false) }) && n.Quorate() {
-		if c := Certify(votedOrder(&n.Header, n.judges, n.Removes, n.Votes), l.judges, l.judges.Open...); c != nil {
+		if c := removal.Certify(votedOrder(&n.Header, n.judges, n.Removes, n.Votes), l.judges, l.judges.Open...); c != nil {
 			l.uphold(c)
 		}
 	}
@@ -313,7 +313,7 @@ func votedOrder(h *Header, judges *Mandate, keys []wire.Key, votes []Vote) []Ord
 	o, under := orderIn(keys, votes), removal.Installed(h.Admins.Position, judges.Authority)
 	if list := RemovalID(keys); h.Removes == list {
 		return []Order{o}
-	} else if h.Removes != statementID(list, under, 0) {
+	} else if h.Removes != removal.StatementID(list, under, 0) {
 		return nil
 	}
 	for i := range o.Sigs {
@@ -327,7 +327,7 @@ func removesAfter(parent *Node, keys []wire.Key) wire.Hash {
 	if len(keys) == 0 || parent.Header.Format < CertificateFormat || parent.mandate.Switched {
 		return RemovalID(keys)
 	}
-	return statementID(RemovalID(keys), removal.Installed(parent.admins.Position, parent.mandate.Authority), 0)
+	return removal.StatementID(RemovalID(keys), removal.Installed(parent.admins.Position, parent.mandate.Authority), 0)
 }
 
 // declares reports whether a header may be that of an entry which removes some keys. From format 4 on, only its parent tells for sure.
@@ -352,7 +352,7 @@ func (l *Ledger) Uncertified() []Order {
 func (l *Ledger) Legible(b Bundle) Bundle {
 	switches := func(r Record) bool { return r.Entry.Header.Position == l.switchedAt }
 	if !l.Empty() && !l.certifies() || slices.ContainsFunc(b.Records, switches) {
-		b.Orders, b.Removals = keeping(b.Orders, Signature.unnamed), nil
+		b.Orders, b.Removals = removal.Keeping(b.Orders, Signature.Unnamed), nil
 	}
 	return b
 }
@@ -362,5 +362,5 @@ func (l *Ledger) Illegible(orders []Order) []Order {
 	if l.Empty() || l.certifies() {
 		return nil
 	}
-	return keeping(orders, Signature.named)
+	return removal.Keeping(orders, Signature.Named)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -41,7 +42,7 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more Order) map[wire.Key][]wi
 		if !r.MaySuspend(key) || l.Barred(key) {
 			continue
 		}
-		signers := signersOf(l.meantAgainst(key))
+		signers := removal.SignersOf(l.meantAgainst(key))
 		for i := 0; i < len(more.Sigs) && has(more.Keys, key); i++ {
 			signers = append(signers, more.Sigs[i].Admin)
 		}
@@ -70,7 +71,7 @@ func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 
 // Accusers returns the admins who are known to have signed against a key, whether or not they still mean it, in order.
 func (l *Ledger) Accusers(key wire.Key) []wire.Key {
-	admins := signersOf(l.against(key, nil))
+	admins := removal.SignersOf(l.against(key, nil))
 	for _, n := range l.nodes {
 		for i := 0; i < len(n.Votes) && has(n.Removes, key); i++ {
 			admins = append(admins, n.Votes[i].Admin)

@@ -121,7 +121,7 @@ func (l *Ledger) passOnVotes(n *Node, fresh []Vote) {
 // A signature cannot be split, so a word against any of its keys takes back all of it.
 func (l *Ledger) standing(admin wire.Key, keys []wire.Key) error {
 	switch {
-	case !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.head.mandate.adds(admin, key) && !l.logged(key) }):
+	case !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.legacy.Adds(admin, key) && !l.logged(key) }):
 		return fmt.Errorf("%w: %s cannot sign a removal order", ErrNotAdmin, admin.Short())
 	case l.tookBack(admin, keys):
 		return fmt.Errorf("%w: %s has taken back its signature on a removal order", ErrWithdrawn, admin.Short())
@@ -131,52 +131,6 @@ func (l *Ledger) standing(admin wire.Key, keys []wire.Key) error {
 
 func (l *Ledger) tookBack(admin wire.Key, keys []wire.Key) bool {
 	return len(l.words.byID) > 0 && slices.ContainsFunc(keys, func(key wire.Key) bool { return l.Withdrew(admin, key) && !l.Barred(key) })
-}
-
-// addComplete takes the signatures by which some orders are a quorum by themselves, whether they stand or
-// not and whatever the quotas, and reports whether there were any. addOrder names what is wrong with a bad one.
-func (l *Ledger) addComplete(b Bundle) bool {
-	complete := func(key wire.Key) bool { return has(l.book.unlogged, key) || l.logged(key) }
-	if l.certifies() {
-		return l.adoptComplete(b, complete)
-	}
-	keys, proof, _ := l.judge.BarsIn(l.scope, b, complete)
-	var named []wire.Key
-	for _, o := range proof {
-		id := RemovalID(o.Keys)
-		o.Sigs = slices.DeleteFunc(o.Sigs, func(s Signature) bool { return l.holds(id, s) })
-		if len(o.Sigs) > 0 {
-			l.join(id, o)
-			l.news.Fresh.Orders, named = append(l.news.Fresh.Orders, o), append(named, o.Keys...)
-		}
-	}
-	l.obey(keys)
-	l.shedSignatures(named)
-	l.enforce(sortedSet(named))
-	// A signature that has been passed on may have to be kept back from now on.
-	l.news.Uncounted = l.news.Uncounted || slices.ContainsFunc(named, func(key wire.Key) bool { return len(l.meantAgainst(key)) < len(l.against(key, nil)) })
-	return len(named)+len(keys) > 0
-}
-
-// adoptComplete makes certificates of the orders that a device which has missed the switch may have obeyed.
-func (l *Ledger) adoptComplete(b Bundle, complete func(wire.Key) bool) (adopted bool) {
-	then := l.judges.Unnamed
-	if len(b.Orders) == 0 || !slices.Contains(l.judges.Open, then) {
-		return false
-	}
-	step, _ := l.step(then.Position)
-	least := b.floor()
-	keys, proof, _ := step.Mandate.Bars(l.scope, b.Orders, func(key wire.Key) bool { return complete(key) || least(key) > then.K })
-	for _, key := range keys {
-		if complete(key) {
-			continue
-		}
-		if c := Certify(lists.Filter(proof, func(o Order) bool { return has(o.Keys, key) }), l.judges, then); c != nil {
-			l.uphold(c)
-			adopted = true
-		}
-	}
-	return adopted
 }
 
 // shedSignatures drops from the orders that name some keys the signatures that no longer
@@ -192,7 +146,7 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 		held := l.book.orders[id]
 		for _, s := range held.Sigs {
 			if l.standing(s.Admin, held.Keys) != nil && !l.needed(id, s.Admin) {
-				l.book.orders[id] = l.book.orders[id].without(s.Admin)
+				l.book.orders[id] = l.book.orders[id].Without(s.Admin)
 			}
 		}
 		if o := l.book.orders[id]; len(o.Sigs) < len(held.Sigs) {
@@ -201,43 +155,9 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 	}
 }
 
-// keepsBack reports whether some signatures must not leave this ledger. A barred key's order may need withdrawn signatures
-// on a list that names other keys too. Beside those, these would be a whole quorum against another key, which any reader obeys (W2).
-func (l *Ledger) keepsBack(o Order) bool {
-	if l.certifies() {
-		return false
-	}
-	revives := func(key wire.Key) bool {
-		judge := l.judge
-		if judge.quorum(l.meantAgainst(key), key) != nil { // a former quorum that stands is on its way to today's
-			judge = judge.strict()
-		}
-		return !l.logged(key) && judge.quorum(l.against(key, nil), key) != nil
-	}
-	ordered := func(key wire.Key) bool { return has(l.book.barred, key) }
-	return len(l.words.byID) > 0 && len(l.book.barred) > 0 && !slices.ContainsFunc(o.Keys, ordered) && slices.ContainsFunc(o.Keys, revives)
-}
-
-func (l *Ledger) holds(list wire.Hash, s Signature) bool {
-	return slices.ContainsFunc(l.book.orders[list].Sigs, s.equal)
-}
-
 // meantAgainst is against, less the signatures that are withdrawn while the key is not barred.
 func (l *Ledger) meantAgainst(key wire.Key, extra ...Signature) []Signature {
 	return slices.DeleteFunc(l.against(key, extra), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
-}
-
-// needed reports whether the order against some barred key would be incomplete without an admin's
-// signature on one list, or with another in its place. An outdated order needs all that it has.
-func (l *Ledger) needed(id wire.Hash, admin wire.Key, instead ...Signature) bool {
-	o := l.book.orders[id]
-	if l.certifies() || !o.SignedBy(admin) {
-		return false
-	}
-	barred := lists.Filter(o.Keys, func(key wire.Key) bool { return has(l.book.barred, key) })
-	l.book.orders[id] = o.without(admin).with(instead)
-	defer func() { l.book.orders[id] = o }()
-	return !lists.Every(barred, func(key wire.Key) bool { return l.completes(key, nil) })
 }
 
 // CompletedUnder returns the keys that are not barred, and that the signatures held would bar under other admins or another quorum.

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 )
 
 // A Vote is one admin's signature on an entry.
@@ -52,7 +53,7 @@ func SignVote(scope wire.Scope, admin wire.Signer, h Header, denied []wire.Hash,
 		return Vote{}, fmt.Errorf("signing a vote: %w", err)
 	}
 	if h.Removes != (wire.Hash{}) {
-		sig, err := admin.Sign(orderMessage(scope, h.Removes, heard))
+		sig, err := admin.Sign(removal.Message(scope, h.Removes, heard))
 		if err != nil {
 			return Vote{}, fmt.Errorf("signing a vote's removal order: %w", err)
 		}
@@ -86,12 +87,12 @@ func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, vo
 		case len(v.Heard) > 0 && h.Format < HeardFormat:
 			return fmt.Errorf("%w: a vote names withdrawals, which its entry's format cannot", wire.ErrMalformed)
 		}
-		if err := v.Heard.checkShape(); err != nil {
+		if err := v.Heard.CheckShape(); err != nil {
 			return err
 		}
 		claims = append(claims, v.Claim(scope, hash))
 		if removes {
-			claims = append(claims, wire.Claim{Key: v.Admin, Message: orderMessage(scope, h.Removes, v.Heard), Sig: *v.Order})
+			claims = append(claims, wire.Claim{Key: v.Admin, Message: removal.Message(scope, h.Removes, v.Heard), Sig: *v.Order})
 		}
 	}
 	if !scope.Verify(claims...) {

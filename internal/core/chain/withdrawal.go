@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 )
 
 // ErrWithdrawn means that a signature is not counted, because its admin has taken it back.
@@ -60,7 +61,7 @@ func (w Withdrawal) size() int { return len(w.Keys) + len(w.Changes) }
 func (w Withdrawal) checkShape() error {
 	inOrder := ascending(w.Keys) && ascending(w.Changes) && ascending(w.Opposes)
 	switch {
-	case w.size() == 0 || !inOrder || max(w.Position, w.Serial) > maxPosition || len(w.Opposes) > maxOrderSigs:
+	case w.size() == 0 || !inOrder || max(w.Position, w.Serial) > maxPosition || len(w.Opposes) > removal.MaxSignatures:
 		return fmt.Errorf("%w: a withdrawal holds keys or changes, in order", wire.ErrMalformed)
 	case w.size() > MaxOrderList:
 		return fmt.Errorf("%w: a withdrawal names at most %d keys and changes", wire.ErrOversized, MaxOrderList)

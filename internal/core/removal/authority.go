@@ -1,10 +1,10 @@
-// Package removal is the rule that says which approvals remove a device.
+// Package removal holds what admins sign against a device, and the rule that says which of those approvals remove it.
 //
 // Each approval names the newest [Authority] that its admin had seen accepted. So whether some
 // approvals are enough depends only on them and on the reader's accepted log, and not on how or when they arrived.
 // A longer log only adds ways to be enough, until it closes an authority. Every device therefore obeys what any device has obeyed.
 //
-// The package checks no signature and knows nothing of withdrawals: package chain does both.
+// The package keeps no state: package chain holds the signatures that wait. Logs before format 4 follow the rule of package format3.
 package removal
 
 import (

@@ -163,7 +163,7 @@ func (t *approvalText) add(line approvalsLine) error {
 // verify returns the line's order with those of its signatures that are good under some authorities, and says why any is left out.
 func (line approvalsLine) verify(l *chain.Ledger, known []*removal.Authority) (o chain.Order, leftOut error) {
 	o.Keys = line.Keys
-	good := chain.Verifier(l.Scope(), line.Keys)
+	good := removal.Verifier(l.Scope(), line.Keys)
 	for i, p := range line.Sigs {
 		guesses := p.guesses(known)
 		for j := 0; j < len(guesses) && line.Heard != nil; j++ {
@@ -233,7 +233,7 @@ func certify(l *chain.Ledger, key wire.Key, orders []chain.Order, sentWhole bool
 	if !sentWhole {
 		orders, bases = l.Unwithdrawn(orders), bases[:1]
 	}
-	if c := chain.Certify(orders, l.Judges(), bases...); c != nil {
+	if c := removal.Certify(orders, l.Judges(), bases...); c != nil {
 		return []chain.RemovalCertificate{c}
 	}
 	return nil

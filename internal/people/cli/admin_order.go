@@ -162,7 +162,7 @@ var errPartOfOrder = fmt.Errorf("%w: this device heard of that removal from a re
 func withDecision(l *chain.Ledger, judges *chain.Mandate, logged chain.Order, d account.Decision, key wire.Key) ([]chain.Order, error) {
 	complete := func(orders []chain.Order) bool {
 		by := account.Decision{Orders: orders}.Judges(l.Predecessors(), judges, key)
-		barred, _, _ := by.Bars(l.Scope(), orders, func(other wire.Key) bool { return other != key })
+		barred, _, _ := by.Format3().Bars(l.Scope(), orders, func(other wire.Key) bool { return other != key })
 		return len(barred) > 0
 	}
 	orders := []chain.Order{logged}
@@ -201,7 +201,7 @@ func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire
 			}
 			judges, held := l.MandateAt(r.Entry.Header.Admins)
 			if !held {
-				judges = l.Judge()
+				judges = l.Head().Mandate()
 			}
 			return withDecision(l, judges, o, decided, key)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -142,7 +143,7 @@ func (w *world) collude() {
 	}
 	b, ever := chain.Bundle{Orders: orders}, at.ledger().JudgesEver()
 	for _, base := range ever.Open {
-		if c := chain.Certify(orders, ever, base); c != nil && o.certifies() {
+		if c := removal.Certify(orders, ever, base); c != nil && o.certifies() {
 			b.Removals = append(b.Removals, c)
 		}
 	}
@@ -194,7 +195,7 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 		return
 	}
 	o.whole[key] = true
-	m := l.Judge()
+	m := l.Format3()
 	// A former quorum is enough only if it saves an entry that was its to judge.
 	needs := m.Authority.K
 	for _, h := range m.Outgoing {

@@ -206,7 +206,7 @@ func Sign(scope wire.Scope, head *chain.Node, admin wire.Signer, keys []wire.Key
 	if !under.Has(admin.Public()) {
 		under.K, under.Admins = 1, []wire.Key{admin.Public()}
 	}
-	order, err := chain.Statement{Keys: keys, Under: under, Time: chain.ApprovalTime(0), Heard: heard}.Sign(scope, admin)
+	order, err := chain.Statement{Keys: keys, Under: under, Time: removal.ApprovalTime(0), Heard: heard}.Sign(scope, admin)
 	check(err)
 	return order
 }

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -138,7 +139,7 @@ func (s *Signer) unnamed(c *roster.Change) bool {
 // signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
 // holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
-	return s.signOrderAt(keys, chain.ApprovalTime(s.Now))
+	return s.signOrderAt(keys, removal.ApprovalTime(s.Now))
 }
 
 func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
@@ -165,43 +166,6 @@ func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
 		return nil
 	}
 	return s.signDate(keys)
-}
-
-// signDate says that a device at this head was given the admin's signature against some keys.
-func (s *Signer) signDate(keys []wire.Key) error {
-	l := s.Ledger
-	if s.Head.Header.Format != chain.HeardFormat {
-		return nil
-	}
-	date, err := chain.SignWithdrawal(l.Scope(), s.key, l.Date(keys))
-	if err != nil {
-		return KeyError{err}
-	}
-	_, _ = s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{date}}) // an earlier date stands, and a removal needs none
-	s.Record.Dates = append(s.Record.Dates, date)
-	return nil
-}
-
-// signOrderApart signs the order of a vote once more, if the vote names others' withdrawals of something else in its entry.
-// Its own signature on the order names them too, takes the place of the admin's earlier one, and would
-// count with none that those admins gave before. Devices keep this one instead, since it names fewer.
-func (s *Signer) signOrderApart(keys []wire.Key, v chain.Vote) error {
-	own := v.Heard.Of(s.Self)
-	if own == 0 || s.Record.Authority != nil || lists.Every(keys, s.Ledger.Barred) {
-		return nil
-	}
-	onKeys := s.Ledger.HeardOn(s.Self, keys, nil)
-	heard := lists.Filter(v.Heard, func(word chain.Serial) bool { return word.Admin == s.Self || onKeys.Of(word.Admin) > 0 })
-	if len(heard) == len(v.Heard) {
-		return nil
-	}
-	order, err := chain.SignOrder(s.Ledger.Scope(), s.key, keys, heard...)
-	if err != nil {
-		return KeyError{err}
-	}
-	_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{order}}) // the record offers it again
-	s.Record.Orders = append(s.Record.Orders, order)
-	return nil
 }
 
 // Unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
@@ -239,26 +203,7 @@ func (s *Signer) handsOver(c *candidate) error {
 	if !admins || c.Header.Format >= chain.CertificateFormat {
 		return nil
 	}
-	after, _ := c.parent.Roster.Apply(c.Changes...)
-	named := c.Handover
-	if after.Format() > 1 && !after.Authority().IsAdmin(s.Self) {
-		named = lists.Among(named, signedBy(c.Signed, s.Self))
-	}
-	omitted := slices.Concat(lists.Without(s.SignedRemovals(), named), lists.Without(c.parent.HandedOver(), c.Handover))
-	left := lists.Filter(omitted, func(key wire.Key) bool { return !Removed(after, key) })
-	if len(left) > 0 && !after.Authority().SameAdmins(c.parent.Roster.Authority()) {
-		return fmt.Errorf("%w: it omits the removal of %s", ErrHandover, left[0].Short())
-	}
-	return nil
-}
-
-func signedBy(orders []chain.Order, admin wire.Key) (keys []wire.Key) {
-	for _, o := range orders {
-		if o.SignedBy(admin) {
-			keys = append(keys, o.Keys...)
-		}
-	}
-	return keys
+	return s.namesWaitingRemovals(c)
 }
 
 // Foresee records that the owner has been shown that a change of admins completes the removal of some keys.

@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -63,7 +64,7 @@ func (s *Signer) nameNewAuthority() error {
 		return open && o.Verify(s.Ledger.Scope()) == nil
 	}
 	for _, o := range lists.Filter(s.Record.Orders, stale) {
-		if err := s.signOrderAt(o.Keys, chain.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {
+		if err := s.signOrderAt(o.Keys, removal.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {
 			return err
 		}
 		s.Record.Orders = lists.Filter(s.Record.Orders, func(other chain.Order) bool { return !other.Equal(o) })

@@ -1,4 +1,4 @@
-package chain
+package removal
 
 import (
 	"cmp"
@@ -10,12 +10,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/removal"
 )
-
-// CertificateFormat is the first format of the log in which a signature against a key names its
-// authority, and a device is removed by a RemovalCertificate.
-const CertificateFormat = 4
 
 // A Reason is an admin's own words on why it removes some keys. It has a signature
 // of its own, so that a text message can leave it out.
@@ -28,7 +23,7 @@ type Reason struct {
 type Statement struct {
 	Keys []wire.Key
 	// Under is the newest authority that the admin has seen accepted.
-	Under *removal.Authority
+	Under *Authority
 	// Time is Signature.Time.
 	Time   uint32
 	Heard  Heard
@@ -55,11 +50,11 @@ func (s Signature) When() time.Time {
 
 // Sign returns an order with one signature.
 func (st Statement) Sign(scope wire.Scope, admin wire.Signer) (Order, error) {
-	keys, s := sortedSet(st.Keys), Signature{Admin: admin.Public(), Heard: st.Heard, Under: st.Under, Time: st.Time}
+	keys, s := lists.SortedSet(st.Keys), Signature{Admin: admin.Public(), Heard: st.Heard, Under: st.Under, Time: st.Time}
 	if !st.Under.Has(s.Admin) {
 		return Order{}, fmt.Errorf("%w: %s cannot sign a removal order", ErrNotAdmin, s.Admin.Short())
 	}
-	list := RemovalID(keys)
+	list := ID(keys)
 	var err error
 	if s.Sig, err = admin.Sign(s.message(scope, list)); err == nil && st.Reason != "" {
 		s.Reason = &Reason{Text: st.Reason}
@@ -71,8 +66,8 @@ func (st Statement) Sign(scope wire.Scope, admin wire.Signer) (Order, error) {
 	return Order{Keys: keys, Sigs: []Signature{s}}, nil
 }
 
-// statementID is what a signature that names its authority signs in place of the RemovalID of its keys.
-func statementID(list wire.Hash, under *removal.Authority, at uint32) wire.Hash {
+// StatementID is what a signature that names its authority signs in place of the ID of its keys.
+func StatementID(list wire.Hash, under *Authority, at uint32) wire.Hash {
 	b := append(make([]byte, 0, 512), list[:]...)
 	b = binary.BigEndian.AppendUint32(b, at)
 	b = binary.BigEndian.AppendUint64(b, under.Position)
@@ -84,10 +79,10 @@ func statementID(list wire.Hash, under *removal.Authority, at uint32) wire.Hash 
 }
 
 func (s Signature) message(scope wire.Scope, list wire.Hash) []byte {
-	if s.named() {
-		list = statementID(list, s.Under, s.Time)
+	if s.Named() {
+		list = StatementID(list, s.Under, s.Time)
 	}
-	return orderMessage(scope, list, s.Heard)
+	return Message(scope, list, s.Heard)
 }
 
 // reasonMessage ties a reason to one signature, so that a false alarm's cannot be passed off as a later removal's.
@@ -95,18 +90,21 @@ func (s Signature) reasonMessage(scope wire.Scope) []byte {
 	return wire.MessageEncoded(scope, "order/reason/1", append(s.Sig[:], s.Reason.Text...))
 }
 
-func (s Signature) named() bool   { return s.Under != nil }
-func (s Signature) unnamed() bool { return s.Under == nil }
+// Named reports whether the signature names its authority.
+func (s Signature) Named() bool { return s.Under != nil }
 
-// approves reports whether a signature is known to be its admin's own decision.
-func (s Signature) approves() bool { return s.Time != 0 }
+// Unnamed reports whether the signature is of format 3.
+func (s Signature) Unnamed() bool { return s.Under == nil }
+
+// Approves reports whether a signature is known to be its admin's own decision.
+func (s Signature) Approves() bool { return s.Time != 0 }
 
 // rank prefers, of one admin's signatures, the one that names the later authority, then an approval, and then one with its reason.
 func (s Signature) rank() (rank uint64) {
-	if s.named() {
+	if s.Named() {
 		rank = (s.Under.Position + 1) << 2
 	}
-	if s.approves() {
+	if s.Approves() {
 		rank += 2
 	}
 	if s.Reason != nil {
@@ -116,14 +114,14 @@ func (s Signature) rank() (rank uint64) {
 }
 
 // Named reports whether any of the order's signatures names its authority.
-func (o Order) Named() bool { return slices.ContainsFunc(o.Sigs, Signature.named) }
+func (o Order) Named() bool { return slices.ContainsFunc(o.Sigs, Signature.Named) }
 
 // Version tells apart one admin's signatures on one list. It is zero for the plainest.
 func (s Signature) Version() wire.Hash {
 	switch {
-	case s.named():
+	case s.Named():
 		return wire.Digest("approval/1", s)
-	case !s.plain():
+	case !s.Plain():
 		return wire.Digest("heard/1", s.Heard)
 	}
 	return wire.Hash{}
@@ -137,8 +135,8 @@ func SignaturesIn(orders []Order) (sigs []Signature) {
 	return sigs
 }
 
-// keeping returns some orders with only some of their signatures, and leaves out those that then have none.
-func keeping(orders []Order, keep func(Signature) bool) (kept []Order) {
+// Keeping returns some orders with only some of their signatures, and leaves out those that then have none.
+func Keeping(orders []Order, keep func(Signature) bool) (kept []Order) {
 	for _, o := range orders {
 		if o.Sigs = lists.Filter(o.Sigs, keep); len(o.Sigs) > 0 {
 			kept = append(kept, o)

@@ -1,4 +1,4 @@
-package chain
+package removal
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -17,70 +16,10 @@ const (
 	keyBytes       = 2 + len(wire.Key{})
 	serialBytes    = 2 + keyBytes
 	signatureBytes = 5 + 2 + len(wire.Sig{})
-	orderBytes     = 3 + keyBytes + signatureBytes
 )
 
-// EncodeUrgent returns the CBOR of a bundle that holds only orders, certificates and proofs. It states
-// Under as an empty Trail from there, a field that every release reads and passes over.
-func (b Bundle) EncodeUrgent() []byte {
-	if b.Under > 0 {
-		b.Trail = &Trail{From: b.Under}
-	}
-	return wire.Encode(b)
-}
-
-// DecodeUrgent is the inverse of EncodeUrgent, and leaves out any other object.
-func DecodeUrgent(data []byte) (Bundle, error) {
-	b, err := wire.Decode[Bundle](data)
-	urgent := Bundle{Log: b.Log, Locks: b.qualification(), Orders: b.Orders, Removals: b.Removals, Proofs: b.Proofs}
-	if b.Trail != nil {
-		urgent.Under = b.Trail.From
-	}
-	return urgent, err
-}
-
-// ReadOrders is a quick DecodeUrgent for all but Proofs. It passes over
-// any other field without judging it, and reports whether there was more than Log, Orders and Removals.
-func ReadOrders(data []byte) (b Bundle, more bool, err error) {
-	const logField, locksField, ordersField, trailField, removalsField = 1, 6, 7, 10, 40
-	r := wire.NewReader(data)
-	var least uint64
-	for range r.Map() {
-		field := r.Uint()
-		r.Require(field >= least)
-		least = field + 1
-		switch field {
-		case logField:
-			r.Bytes(b.Log[:])
-			r.Require(b.Log != wire.Hash{})
-		case ordersField:
-			b.Orders = make([]Order, r.Array(orderBytes))
-			r.Require(len(b.Orders) > 0)
-			for i := range b.Orders {
-				err = cmp.Or(err, b.Orders[i].read(r, nil))
-			}
-		case removalsField:
-			b.Removals = make([]RemovalCertificate, r.Array(orderBytes))
-			r.Require(len(b.Removals) > 0)
-			for i := range b.Removals {
-				err = cmp.Or(err, b.Removals[i].read(r))
-			}
-		case locksField:
-			b.Locks, _ = wire.Decode[[]Certificate](r.Item()) // a bad one states nothing
-			b.Locks, more = b.qualification(), true
-		case trailField:
-			trail, _ := wire.Decode[Trail](r.Item()) // likewise
-			b.Under, more = trail.From, true
-		default:
-			r.Item()
-			more = true
-		}
-	}
-	if err = cmp.Or(r.Close(), err); err != nil {
-		return Bundle{}, false, err
-	}
-	return b, more, nil
-}
+// MinOrderBytes is the size of the smallest order.
+const MinOrderBytes = 3 + keyBytes + signatureBytes
 
 // The number of fields in each form of a signature.
 const (
@@ -90,10 +29,10 @@ const (
 
 // authorities holds those that a certificate has spelt out so far. It gives each again by its place.
 // Outside a certificate it is nil, and every signature spells out its own.
-type authorities []*removal.Authority
+type authorities []*Authority
 
-func (seen *authorities) read(r *wire.Reader) *removal.Authority {
-	a := new(removal.Authority)
+func (seen *authorities) read(r *wire.Reader) *Authority {
+	a := new(Authority)
 	if !r.AtArray() {
 		if place := r.Uint(); r.Require(seen != nil && place < uint64(len(*seen))) {
 			a = (*seen)[place]
@@ -103,14 +42,14 @@ func (seen *authorities) read(r *wire.Reader) *removal.Authority {
 	r.Require(r.Array(1) == 3)
 	a.Position, a.K = r.Uint(), int(min(r.Uint(), math.MaxInt16))
 	a.Admins = readKeys(r)
-	if r.Require(a.Position <= maxPosition && a.Check() == nil) && seen != nil {
-		r.Require(len(*seen) < maxOrderSigs && !slices.ContainsFunc(*seen, a.Equal))
+	if r.Require(a.Position <= MaxPosition && a.Check() == nil) && seen != nil {
+		r.Require(len(*seen) < MaxSignatures && !slices.ContainsFunc(*seen, a.Equal))
 		*seen = append(*seen, a)
 	}
 	return a
 }
 
-func (seen *authorities) append(b []byte, a *removal.Authority) []byte {
+func (seen *authorities) append(b []byte, a *Authority) []byte {
 	if seen != nil {
 		if place := slices.IndexFunc(*seen, a.Equal); place >= 0 {
 			return wire.Append(b, &place)
@@ -127,6 +66,9 @@ func readKeys(r *wire.Reader) []wire.Key {
 	}
 	return keys
 }
+
+// Read decodes an order. The reader keeps most errors.
+func (o *Order) Read(r *wire.Reader) error { return o.read(r, nil) }
 
 func (o *Order) read(r *wire.Reader, seen *authorities) (err error) {
 	r.Require(r.Array(1) == 2)
@@ -148,7 +90,7 @@ func (s *Signature) read(r *wire.Reader, seen *authorities) error {
 			s.Heard = readHeard(r)
 			r.Require(fields == heardFields && len(s.Heard) > 0)
 		}
-		return s.Heard.checkShape()
+		return s.Heard.CheckShape()
 	}
 	s.Under = seen.read(r)
 	if place := r.Uint(); r.Require(place < uint64(len(s.Under.Admins))) {
@@ -162,7 +104,7 @@ func (s *Signature) read(r *wire.Reader, seen *authorities) error {
 		r.Bytes(s.Reason.Sig[:])
 		r.Require(fields == reasonFields && s.Reason.Text != "" && len(s.Reason.Text) <= roster.MaxReason)
 	}
-	return s.Heard.checkShape()
+	return s.Heard.CheckShape()
 }
 
 func readHeard(r *wire.Reader) (heard Heard) {
@@ -177,9 +119,9 @@ func readHeard(r *wire.Reader) (heard Heard) {
 }
 
 func (s Signature) append(b []byte, seen *authorities) []byte {
-	if s.unnamed() {
+	if s.Unnamed() {
 		fields, heard := plainFields, []byte(nil)
-		if !s.plain() {
+		if !s.Plain() {
 			fields, heard = heardFields, wire.Encode(s.Heard)
 		}
 		return append(wire.AppendBytes(wire.AppendBytes(wire.AppendArray(b, fields), s.Admin[:]), s.Sig[:]), heard...)
@@ -206,16 +148,18 @@ func (s *Signature) UnmarshalCBOR(data []byte) error {
 	return cmp.Or(r.Close(), err)
 }
 
-func (c *RemovalCertificate) read(r *wire.Reader) (err error) {
+// Read decodes a certificate. The reader keeps most errors.
+func (c *Certificate) Read(r *wire.Reader) (err error) {
 	var seen authorities
-	*c = make(RemovalCertificate, r.Array(orderBytes))
+	*c = make(Certificate, r.Array(MinOrderBytes))
 	for i := range *c {
 		err = cmp.Or(err, (*c)[i].read(r, &seen))
 	}
 	return err
 }
 
-func (c RemovalCertificate) encode() []byte {
+// Encode returns the certificate's CBOR.
+func (c Certificate) Encode() []byte {
 	var seen authorities
 	b := wire.AppendArray(make([]byte, 0, 1<<10), len(c))
 	for _, o := range c {
@@ -232,11 +176,11 @@ func (c RemovalCertificate) encode() []byte {
 }
 
 // MarshalCBOR spells out each authority once, so that a certificate against one device fits a datagram.
-func (c RemovalCertificate) MarshalCBOR() ([]byte, error) { return c.encode(), nil }
+func (c Certificate) MarshalCBOR() ([]byte, error) { return c.Encode(), nil }
 
 // UnmarshalCBOR is the inverse of MarshalCBOR.
-func (c *RemovalCertificate) UnmarshalCBOR(data []byte) error {
+func (c *Certificate) UnmarshalCBOR(data []byte) error {
 	r := wire.NewReader(data)
-	err := c.read(r)
+	err := c.Read(r)
 	return cmp.Or(r.Close(), err)
 }
