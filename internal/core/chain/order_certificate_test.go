@@ -21,6 +21,14 @@ func certificate(o ...chain.Order) chain.Bundle {
 	return chain.Bundle{Removals: []chain.RemovalCertificate{o}}
 }
 
+// obeyed returns orders as a device passes them on once it has obeyed them, in either format.
+func obeyed(o ...chain.Order) chain.Bundle {
+	if o[0].Named() {
+		return certificate(o...)
+	}
+	return orders(o...)
+}
+
 func (d *device) change(o *chaintest.Org, c roster.Change) {
 	d.t.Helper()
 	d.take(records(o.Append(o.Change(c))))

@@ -10,16 +10,18 @@ import (
 )
 
 func TestOrderFitsADatagramAndIsVerifiedOnce(t *testing.T) {
-	o := orgIn(3)
-	batches := 0
-	o.Scope.Scheme = func(claims []wire.Claim) bool { batches++; return wire.Scope{}.Verify(claims...) }
-	d := newDevice(t, o, laptop)
-	b := orders(o.Order(keys(o, phone), o.Admins[:5]...))
-	news := d.take(b)
-	d.refuse(b, wire.ErrReplayed)
-	if size := len(news.Urgent.Encode()); size > 700 || batches != 1 || len(news.Barred) != 1 {
-		t.Errorf("%d bytes, %d verifications, barred %v", size, batches, news.Barred)
-	}
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		o := orgIn(format)
+		batches := 0
+		o.Scope.Scheme = func(claims []wire.Claim) bool { batches++; return wire.Scope{}.Verify(claims...) }
+		d := newDevice(t, o, laptop)
+		b := obeyed(o.Order(keys(o, phone), o.Admins[:5]...))
+		news := d.take(b)
+		d.refuse(b, wire.ErrReplayed)
+		if size := len(news.Urgent.Encode()); size > map[uint64]int{3: 700, 4: 800}[format] || batches != 1 || len(news.Barred) != 1 {
+			t.Errorf("%d bytes, %d verifications, barred %v", size, batches, news.Barred)
+		}
+	})
 }
 
 func TestRacingSignaturesAddUpForEachKey(t *testing.T) {

@@ -68,38 +68,44 @@ func TestNewsSaysThatAVoteWasReplaced(t *testing.T) {
 
 // Four sign against two devices and withdraw. A fifth, who has not heard, completes the removal of one.
 func TestWithdrawnSignaturesThatOneKeyNeedsCountAgainstNoOther(t *testing.T) {
-	for _, sixthFirst := range []bool{false, true} {
-		o := orgIn(3)
-		d := newDevice(t, o, gateway)
-		d.take(words(o, chain.Withdrawal{Serial: 1, Keys: keys(o, phone, tablet), Through: always}, o.Admins[:4]...))
-		arrivals := []chain.Bundle{
-			orders(o.Order(keys(o, phone, tablet), o.Admins[:4]...), o.Order(keys(o, phone), o.Admins[4])),
-			orders(o.Order(keys(o, tablet), o.Admins[5])),
-		}
-		if sixthFirst {
-			slices.Reverse(arrivals)
-		}
-		for _, b := range arrivals {
-			if news := d.take(b); len(news.Barred) > 0 && sixthFirst && !news.Uncounted {
-				t.Error("the order may be passed on in one batch with the sixth signature")
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		for _, sixthFirst := range []bool{false, true} {
+			o := orgIn(format)
+			d := newDevice(t, o, gateway)
+			d.take(words(o, chain.Withdrawal{Serial: 1, Keys: keys(o, phone, tablet), Through: always}, o.Admins[:4]...))
+			arrivals := []chain.Bundle{
+				obeyed(o.Order(keys(o, phone, tablet), o.Admins[:4]...), o.Order(keys(o, phone), o.Admins[4])),
+				orders(o.Order(keys(o, tablet), o.Admins[5])),
+			}
+			if sixthFirst {
+				slices.Reverse(arrivals)
+			}
+			for _, b := range arrivals {
+				if news := d.take(b); format == 3 && len(news.Barred) > 0 && sixthFirst && !news.Uncounted {
+					t.Error("the order may be passed on in one batch with the sixth signature")
+				}
+			}
+			d.restart()
+			other := newDevice(t, o, laptop)
+			sent := orders(d.Orders()...)
+			if format == 4 { // nothing is kept back, since the withdrawals beside loose signatures count
+				sent.Removals, sent.Withdrawals = d.Certificates(o.Key(phone)), d.Withdrawals()
+			}
+			other.take(sent)
+			for _, at := range []*device{d, other} {
+				if !slices.Equal(at.BarredKeys(), keys(o, phone)) {
+					t.Fatalf("sixth first %v: barred %v, want only the phone", sixthFirst, at.BarredKeys())
+				}
+			}
+			for _, admin := range []wire.Signer{o.Admins[4], o.Admins[6], o.Admins[7], o.Admins[8]} {
+				if d.Barred(o.Key(tablet)) {
+					t.Fatal("four signatures that stand barred the tablet")
+				}
+				d.take(orders(o.Order(keys(o, tablet), admin)))
+			}
+			if !d.Barred(o.Key(tablet)) {
+				t.Error("five signatures that stand did not bar the tablet")
 			}
 		}
-		d.restart()
-		other := newDevice(t, o, laptop)
-		other.take(orders(d.Orders()...))
-		for _, at := range []*device{d, other} {
-			if !slices.Equal(at.BarredKeys(), keys(o, phone)) {
-				t.Fatalf("sixth first %v: barred %v, want only the phone", sixthFirst, at.BarredKeys())
-			}
-		}
-		for _, admin := range []wire.Signer{o.Admins[4], o.Admins[6], o.Admins[7], o.Admins[8]} {
-			if d.Barred(o.Key(tablet)) {
-				t.Fatal("four signatures that stand barred the tablet")
-			}
-			d.take(orders(o.Order(keys(o, tablet), admin)))
-		}
-		if !d.Barred(o.Key(tablet)) {
-			t.Error("five signatures that stand did not bar the tablet")
-		}
-	}
+	})
 }

@@ -64,26 +64,28 @@ func TestAWithdrawalOutlastsEveryReplay(t *testing.T) {
 }
 
 func TestACompleteOrderStandsAndIsReported(t *testing.T) {
-	o := orgIn(3)
-	split := orders(o.Order(keys(o, phone, tablet), o.Admins[:2]...), o.Order(keys(o, phone), o.Admins[2:5]...))
-	entry := chaintest.Child(o.Head, o.Remove(phone))
-	for what, complete := range map[string]chain.Bundle{
-		"an order": orders(o.Order(keys(o, phone), o.Admins[:5]...)), "two orders": split,
-		"an entry": records(o.Vote(entry.Entry, o.Admins[:5]...)), "a sealed entry": records(o.Sealed(entry)),
-	} {
-		withdrawn := no(o, phone, o.Admins...)
-		for _, arrivals := range [][]chain.Bundle{{withdrawn, complete}, {complete, withdrawn}} {
-			d, told := newDevice(t, o, laptop), false
-			for _, b := range arrivals {
-				told = len(d.take(b).TooLate) > 0 || told
-			}
-			d.restart()
-			tool, err := chain.Load(d.Snapshot(), nil)
-			if err != nil || !told || !tool.Barred(o.Key(phone)) || len(tool.TooLate()) != 1 || d.Barred(o.Key(tablet)) {
-				t.Errorf("%s: told %t, barred %v, %v", what, told, d.BarredKeys(), err)
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		o := orgIn(format)
+		split := obeyed(o.Order(keys(o, phone, tablet), o.Admins[:2]...), o.Order(keys(o, phone), o.Admins[2:5]...))
+		entry := chaintest.Child(o.Head, o.Remove(phone))
+		for what, complete := range map[string]chain.Bundle{
+			"an order": obeyed(o.Order(keys(o, phone), o.Admins[:5]...)), "two orders": split,
+			"an entry": records(o.Vote(entry.Entry, o.Admins[:5]...)), "a sealed entry": records(o.Sealed(entry)),
+		} {
+			withdrawn := no(o, phone, o.Admins...)
+			for _, arrivals := range [][]chain.Bundle{{withdrawn, complete}, {complete, withdrawn}} {
+				d, told := newDevice(t, o, laptop), false
+				for _, b := range arrivals {
+					told = len(d.take(b).TooLate) > 0 || told
+				}
+				d.restart()
+				tool, err := chain.Load(d.Snapshot(), nil)
+				if err != nil || !told || !tool.Barred(o.Key(phone)) || len(tool.TooLate()) != 1 || d.Barred(o.Key(tablet)) {
+					t.Errorf("%s: told %t, barred %v, %v", what, told, d.BarredKeys(), err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAForgedQuorumRevivesNoSignature(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -73,17 +74,23 @@ func TestNoEndOfLeasesIsClaimedUntilAQuorumHasTheOrder(t *testing.T) {
 }
 
 func TestAnOutdatedOrderBoundsNoLease(t *testing.T) {
-	m := newMeshIn(t, 3, 4, 3)
-	_, laptops := m.clinics(4, 3)
-	admin, stolen := laptops[0], laptops[1]
-	admin.take(m.order(stolen.name))
-	if r := admin.inquire(stolen.key, 2*time.Second); r.LeasesEnd.IsZero() {
-		t.Fatal("no bound while the order counts")
-	}
-	admin.propose(m.org.Change(roster.Change{DropAdmins: []wire.Key{m.org.Admins[0].Public()}}))
-	if r := admin.inquire(stolen.key, 2*time.Second); !admin.atHead() || !r.LeasesEnd.IsZero() {
-		t.Errorf("with a signer retired, leases are said to end at %v", r.LeasesEnd)
-	}
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		m := newMeshIn(t, format, 4, 3)
+		_, laptops := m.clinics(4, 3)
+		admin, stolen := laptops[0], laptops[1]
+		admin.take(m.order(stolen.name))
+		if r := admin.inquire(stolen.key, 2*time.Second); r.LeasesEnd.IsZero() {
+			t.Fatal("no bound while the order counts")
+		}
+		admin.propose(m.org.Change(roster.Change{DropAdmins: []wire.Key{m.org.Admins[0].Public()}}))
+		if format == 4 {
+			m.run(2*time.Second, nil)
+			admin.propose(m.org.Change(roster.Change{Close: true}))
+		}
+		if r := admin.inquire(stolen.key, 2*time.Second); !admin.atHead() || !r.LeasesEnd.IsZero() {
+			t.Errorf("with a signer retired, leases are said to end at %v", r.LeasesEnd)
+		}
+	})
 }
 
 func TestAForgedReceiptDoesNotCount(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -50,38 +51,45 @@ func (w *world) expectQuorumOf(k int) {
 }
 
 func TestARemovalThatWaitedThroughARiseNeedsTheNewQuorum(t *testing.T) {
-	for name, rise := range map[string]struct {
-		admins, to int
-		change     func(w *world) roster.Change
-	}{
-		"set quorum": {9, 7, func(*world) roster.Change { return roster.Change{Quorum: new(7)} }},
-		"admin add":  {9, 6, func(w *world) roster.Change { return roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin10")}} }},
-		"a seating": {10, 6, func(w *world) roster.Change {
-			return roster.Change{
-				AddAdmins: []roster.Admin{w.org.Admin("admin11"), w.org.Admin("admin12")}, DropAdmins: []wire.Key{w.key(8).Public(), w.key(10).Public()},
-			}
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorldIn(t, 3, rise.admins, 0)
-			w.signAgainst(w.mesh, 9)
-			w.approve(w.mesh, w.propose(1, w.mesh, rise.change(w)), 2, 3, 4, 5, 6, 1, 2, 3, 4, 5)
-			if w.quorum() != rise.to || len(w.mesh.Head().HandedOver()) != 1 {
-				t.Fatalf("the quorum is %d\n%s", w.quorum(), w)
-			}
-			w.reject(chain.RemovalID(w.remove(texted).Remove).Short(), 9)
-			w.expectQuorumOf(rise.to)
-		})
-	}
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		for name, rise := range map[string]struct {
+			admins, to int
+			change     func(w *world) roster.Change
+		}{
+			"set quorum": {9, 7, func(*world) roster.Change { return roster.Change{Quorum: new(7)} }},
+			"admin add":  {9, 6, func(w *world) roster.Change { return roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin10")}} }},
+			"a seating": {10, 6, func(w *world) roster.Change {
+				return roster.Change{
+					AddAdmins: []roster.Admin{w.org.Admin("admin11"), w.org.Admin("admin12")}, DropAdmins: []wire.Key{w.key(8).Public(), w.key(10).Public()},
+				}
+			}},
+		} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorldIn(t, format, rise.admins, 0)
+				w.signAgainst(w.mesh, 9)
+				w.approve(w.mesh, w.propose(1, w.mesh, rise.change(w)), 2, 3, 4, 5, 6, 1, 2, 3, 4, 5)
+				if w.quorum() != rise.to || format == 3 && len(w.mesh.Head().HandedOver()) != 1 {
+					t.Fatalf("the quorum is %d\n%s", w.quorum(), w)
+				}
+				w.reject(chain.RemovalID(w.remove(texted).Remove).Short(), 9)
+				w.expectQuorumOf(rise.to)
+			})
+		}
+	})
 }
 
 func TestASoleAdminRemovesNothingOnceThereAreTwo(t *testing.T) {
-	w := newWorldIn(t, 3, 1, 0)
-	second := roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin2")}}
-	body := chain.Body{Changes: []roster.Change{w.org.Change(second)}, Handover: w.remove(texted).Remove}
-	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Accept(w.org.Head.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, body))}})
-	w.must(err)
-	w.expectQuorumOf(2)
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 1, 0)
+		second := roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin2")}}
+		body := chain.Body{Changes: []roster.Change{w.org.Change(second)}}
+		if format == 3 {
+			body.Handover = w.remove(texted).Remove
+		}
+		_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Accept(w.org.Head.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, body))}})
+		w.must(err)
+		w.expectQuorumOf(2)
+	})
 }
 
 func TestAdminsWhoWithdrewBeforeARiseNeedTheNewQuorum(t *testing.T) {
@@ -95,46 +103,51 @@ func TestAdminsWhoWithdrewBeforeARiseNeedTheNewQuorum(t *testing.T) {
 }
 
 func TestAnOrderThatAClinicObeyedAcrossARiseStandsEverywhere(t *testing.T) {
-	for name, story := range map[string]func(w *world, clinic *chain.Ledger){
-		"by its dates": func(w *world, clinic *chain.Ledger) {
-			w.signAgainst(clinic, 6, 7, 8, 9)
-			w.raiseToSeven()
-			w.signAgainst(clinic, 5)
-		},
-		"handed over, with no dates": func(w *world, clinic *chain.Ledger) {
-			w.signAgainst(w.mesh, 9)
-			w.raiseToSeven()
-			_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(texted).Remove, w.org.Admins[:5]...)}})
-			w.must(err)
-		},
-		"one signed at head office first": func(w *world, clinic *chain.Ledger) {
-			w.raiseToSeven()
-			w.signAgainst(w.mesh, 5)
-			w.signAgainst(clinic, 6, 7, 8, 9, 5)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorldIn(t, 3, 9, 0)
-			clinic, key := w.mesh.Clone(), w.org.Key(texted)
-			if story(w, clinic); !clinic.Barred(key) {
-				t.Fatal("the clinic has no order")
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		for name, story := range map[string]func(w *world, clinic *chain.Ledger){
+			"by its dates": func(w *world, clinic *chain.Ledger) {
+				w.signAgainst(clinic, 6, 7, 8, 9)
+				w.raiseToSeven()
+				w.signAgainst(clinic, 5)
+			},
+			"handed over, with no dates": func(w *world, clinic *chain.Ledger) {
+				w.signAgainst(w.mesh, 9)
+				w.raiseToSeven()
+				_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(texted).Remove, w.org.Admins[:5]...)}})
+				w.must(err)
+			},
+			"one signed at head office first": func(w *world, clinic *chain.Ledger) {
+				w.raiseToSeven()
+				w.signAgainst(w.mesh, 5)
+				w.signAgainst(clinic, 6, 7, 8, 9, 5)
+			},
+		} {
+			if format == 4 && name == "one signed at head office first" {
+				continue // that admin has seen the rise, and is held to it
 			}
-			if barred, err := w.read(w.mesh.Clone(), w.text(clinic)); !barred {
-				t.Errorf("it does not stand as a text: %v", err)
-			}
-			// The clinic catches up first, and another removal waits there.
-			pull(clinic, w.mesh)
-			_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(1))}})
-			w.must(err)
-			if _, _ = w.mesh.Add(clinic.Export(false)); !w.mesh.Barred(key) {
-				t.Fatal("it does not stand as a file")
-			}
-			tool, err := chain.Load(w.mesh.Snapshot(), w.org.Scope.Scheme)
-			if w.must(err); !tool.Barred(key) {
-				t.Error("an admin's tool does not see it")
-			}
-		})
-	}
+			t.Run(name, func(t *testing.T) {
+				w := newWorldIn(t, format, 9, 0)
+				clinic, key := w.mesh.Clone(), w.org.Key(texted)
+				if story(w, clinic); !clinic.Barred(key) {
+					t.Fatal("the clinic has no order")
+				}
+				if barred, err := w.read(w.mesh.Clone(), w.text(clinic)); !barred {
+					t.Errorf("it does not stand as a text: %v", err)
+				}
+				// The clinic catches up first, and another removal waits there.
+				pull(clinic, w.mesh)
+				_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(1))}})
+				w.must(err)
+				if _, _ = w.mesh.Add(clinic.Export(false)); !w.mesh.Barred(key) {
+					t.Fatal("it does not stand as a file")
+				}
+				tool, err := chain.Load(w.mesh.Snapshot(), w.org.Scope.Scheme)
+				if w.must(err); !tool.Barred(key) {
+					t.Error("an admin's tool does not see it")
+				}
+			})
+		}
+	})
 }
 
 func TestATextSaysWhichKeyOfAListAFormerQuorumRemoved(t *testing.T) {
@@ -214,21 +227,23 @@ func TestAQuorumThatFallsAndStaysCompletesAnOrder(t *testing.T) {
 }
 
 func TestASiteThatPassesADipFollowsAnOrderThatWasObeyedInIt(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 6)
-	clinic, other := w.mesh.Clone(), w.mesh.Clone()
-	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
-	pull(other, w.mesh)
-	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
-	w.signAgainst(clinic, 1, 2, 3, 4, 5)
-	pull(other, clinic)
-	pull(clinic, w.mesh)
-	key := w.org.Key(texted)
-	if clinic.Barred(key) || !other.Barred(key) {
-		t.Fatal("only the site that stopped at the quorum of five should bar it yet")
-	}
-	for _, l := range []*chain.Ledger{clinic, w.mesh} {
-		if pull(l, other); !l.Barred(key) {
-			t.Error("its order is not followed")
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 6)
+		clinic, other := w.mesh.Clone(), w.mesh.Clone()
+		w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
+		pull(other, w.mesh)
+		w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
+		w.signAgainst(clinic, 1, 2, 3, 4, 5)
+		pull(other, clinic)
+		pull(clinic, w.mesh)
+		key := w.org.Key(texted)
+		if clinic.Barred(key) || !other.Barred(key) {
+			t.Fatal("only the site that stopped at the quorum of five should bar it yet")
 		}
-	}
+		for _, l := range []*chain.Ledger{clinic, w.mesh} {
+			if pull(l, other); !l.Barred(key) {
+				t.Error("its order is not followed")
+			}
+		}
+	})
 }

@@ -22,6 +22,15 @@ func (w *world) text(from *chain.Ledger) []string {
 	return paste.Tokens(strings.Join(signer.Text(from, key, chain.Bundle{Orders: from.Signed(key)}), "\n"))
 }
 
+// order returns one that some admins sign by hand, knowing all that the mesh has accepted.
+func (w *world) order(keys []wire.Key, admins ...wire.Signer) (o chain.Order) {
+	for _, admin := range admins {
+		one := chaintest.Sign(w.org.Scope, w.mesh.Head(), admin, keys)
+		o.Keys, o.Sigs = one.Keys, append(o.Sigs, one.Sigs...)
+	}
+	return o
+}
+
 func (w *world) read(at *chain.Ledger, lines []string) (barred bool, err error) {
 	r, err := signer.ReadText(at, lines)
 	for _, b := range r.Bundles {
@@ -45,31 +54,35 @@ func TestAnOrderStandsAsTextAfterASignerRetires(t *testing.T) {
 }
 
 func TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	clinic := w.mesh.Clone()
-	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
-	w.stalled = true
-	id := w.propose(1, w.mesh, w.remove(texted))
-	w.approve(w.mesh, id, 2, 3, 4, 5)
-	short := w.text(w.mesh)
-	if barred, err := w.read(clinic, short); barred || !errors.Is(err, chain.ErrMissing) {
-		t.Fatalf("five signatures of six: barred %v, %v", barred, err)
-	}
-	w.approve(w.mesh, id, 6)
-	if barred, err := w.read(clinic, slices.Concat(w.text(w.mesh), short)); !barred {
-		t.Fatalf("six, with the earlier message quoted: %v", err)
-	}
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 0)
+		clinic := w.mesh.Clone()
+		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
+		w.stalled = true
+		id := w.propose(1, w.mesh, w.remove(texted))
+		w.approve(w.mesh, id, 2, 3, 4, 5)
+		short := w.text(w.mesh)
+		if barred, err := w.read(clinic, short); barred || errors.Is(err, chain.ErrMissing) != (format == 3) {
+			t.Fatalf("five signatures of six: barred %v, %v", barred, err)
+		}
+		w.approve(w.mesh, id, 6)
+		if barred, err := w.read(clinic, slices.Concat(w.text(w.mesh), short)); !barred {
+			t.Fatalf("six, with the earlier message quoted: %v", err)
+		}
+	})
 }
 
 func TestALineByAnUnknownAdminHoldsUpNoOther(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	var lines []string
-	for _, admin := range []int{1, 2, 10, 3, 4, 5} {
-		lines = append(lines, signer.Short(w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))))
-	}
-	if barred, err := w.read(w.mesh, lines); !barred {
-		t.Fatal(err)
-	}
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 0)
+		var lines []string
+		for _, admin := range []int{1, 2, 10, 3, 4, 5} {
+			lines = append(lines, signer.Short(w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))))
+		}
+		if barred, err := w.read(w.mesh, lines); !barred {
+			t.Fatal(err)
+		}
+	})
 }
 
 // Four signed against two devices and withdrew, and a fifth completed one of the removals unawares.
@@ -91,31 +104,33 @@ func TestAnOrderOnTwoListsStandsAsTextDespiteWithdrawals(t *testing.T) {
 }
 
 func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	clinic := w.mesh.Clone()
-	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
-	var all []string
-	for admin := 1; admin <= 6; admin++ {
-		laptop := w.mesh.Clone()
-		_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))}})
-		w.must(err)
-		all = append(all, w.text(laptop)...)
-		if barred, _ := w.read(clinic, w.text(laptop)); barred && admin < 6 {
-			t.Fatalf("%d messages barred it", admin)
-		}
-		if admin == 6 {
-			keys, five := []wire.Key{w.org.Key(texted)}, all[:len(all)-len(w.text(laptop))]
-			for _, sixth := range []int{6, 10} { // the clinic does not know the tenth
-				no := w.org.Withdrawal(w.key(sixth), chain.Withdrawal{Serial: 1, Keys: keys})
-				if barred, _ := w.read(clinic.Clone(), append(slices.Clone(five), signer.Short(w.org.Order(keys, w.key(sixth))), signer.ShortWithdrawal(no))); barred {
-					t.Fatalf("admin%d's withdrawn signature made up the six", sixth)
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 0)
+		clinic := w.mesh.Clone()
+		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
+		var all []string
+		for admin := 1; admin <= 6; admin++ {
+			laptop := w.mesh.Clone()
+			_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.order([]wire.Key{w.org.Key(texted)}, w.key(admin))}})
+			w.must(err)
+			all = append(all, w.text(laptop)...)
+			if admin == 6 {
+				keys, five := []wire.Key{w.org.Key(texted)}, all[:len(all)-len(w.text(laptop))]
+				for _, sixth := range []int{6, 10} { // the clinic does not know the tenth
+					no := w.org.Withdrawal(w.key(sixth), chain.Withdrawal{Serial: 1, Keys: keys})
+					if barred, _ := w.read(clinic.Clone(), append(slices.Clone(five), signer.Short(w.order(keys, w.key(sixth))), signer.ShortWithdrawal(no))); barred {
+						t.Fatalf("admin%d's withdrawn signature made up the six", sixth)
+					}
 				}
 			}
+			if barred, _ := w.read(clinic, w.text(laptop)); barred && admin < 6 {
+				t.Fatalf("%d messages barred it", admin)
+			}
+			if barred, err := w.read(clinic, all); barred != (admin == 6) {
+				t.Fatalf("%d messages together: barred %v, %v", admin, barred, err)
+			}
 		}
-		if barred, err := w.read(clinic, all); barred != (admin == 6) {
-			t.Fatalf("%d messages together: barred %v, %v", admin, barred, err)
-		}
-	}
+	})
 }
 
 // mixedList has five admins sign against two devices, and a sixth against the first. It returns those, and a clinic that knows a quorum of five.
@@ -165,43 +180,47 @@ func TestTextsThatFollowARejectionAddToWhatASiteInFormat2Holds(t *testing.T) {
 }
 
 func TestATextAddsNothingToARetiredAdminsSignatureAtASiteThatIsBehind(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	keys, clinic := []wire.Key{w.org.Key(texted)}, w.mesh.Clone()
-	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(keys, w.key(9))}})
-	w.must(err)
-	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
-	var all []string
-	for admin := 1; admin <= 5; admin++ {
-		laptop := w.mesh.Clone()
-		_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(keys, w.key(admin))}})
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 0)
+		keys, clinic := []wire.Key{w.org.Key(texted)}, w.mesh.Clone()
+		_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.order(keys, w.key(9))}})
 		w.must(err)
-		all = append(all, w.text(laptop)...)
-		if barred, err := w.read(clinic, all); barred != (admin == 5) {
-			t.Fatalf("%d serving admins and a retired one: barred %v, %v", admin, barred, err)
+		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
+		var all []string
+		for admin := 1; admin <= 5; admin++ {
+			laptop := w.mesh.Clone()
+			_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.order(keys, w.key(admin))}})
+			w.must(err)
+			all = append(all, w.text(laptop)...)
+			if barred, err := w.read(clinic, all); barred != (admin == 5) {
+				t.Fatalf("%d serving admins and a retired one: barred %v, %v", admin, barred, err)
+			}
 		}
-	}
+	})
 }
 
 // The clinic knows neither the tenth admin nor the quorum of six that came with them.
 func TestAMixedListCompletedByAnUnknownAdminBarsOnlyItsOwnKey(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	clinic, neighbour, both := w.mesh.Clone(), w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
-	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{{Key: w.key(10).Public(), Name: "admin10"}}}), 2, 3, 4, 5)
-	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:5]...), w.org.Order(both[:1], w.key(10))}})
-	w.must(err)
-	text := w.text(w.mesh)
-	if _, _ = w.read(clinic, text); len(clinic.Orders()) > 0 {
-		t.Fatal("the clinic took signatures that it cannot use")
-	}
-	for admin := 1; admin <= 5; admin++ {
-		text = append(text, signer.Short(w.org.Order(both[:1], w.key(admin))))
-	}
-	for _, at := range []*chain.Ledger{clinic, clinic, neighbour} {
-		if barred, err := w.read(at, text); !barred {
-			t.Fatalf("it is not barred: %v", err)
+	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
+		w := newWorldIn(t, format, 9, 0)
+		clinic, neighbour, both := w.mesh.Clone(), w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
+		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{{Key: w.key(10).Public(), Name: "admin10"}}}), 2, 3, 4, 5)
+		_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.order(both, w.org.Admins[:5]...), w.order(both[:1], w.key(10))}})
+		w.must(err)
+		text := w.text(w.mesh)
+		if _, _ = w.read(clinic, text); format == 3 && len(clinic.Orders()) > 0 {
+			t.Fatal("the clinic took signatures that it cannot use")
 		}
-	}
-	if _, _ = clinic.Add(chain.Bundle{Orders: neighbour.Orders()}); clinic.Barred(both[1]) {
-		t.Fatal("five signatures of six barred the other device")
-	}
+		for admin := 1; admin <= 5; admin++ {
+			text = append(text, signer.Short(w.order(both[:1], w.key(admin))))
+		}
+		for _, at := range []*chain.Ledger{clinic, clinic, neighbour} {
+			if barred, err := w.read(at, text); !barred {
+				t.Fatalf("it is not barred: %v", err)
+			}
+		}
+		if _, _ = clinic.Add(chain.Bundle{Orders: neighbour.Orders()}); clinic.Barred(both[1]) {
+			t.Fatal("five signatures of six barred the other device")
+		}
+	})
 }
