@@ -103,6 +103,9 @@ func firstHand(l *chain.Ledger, news chain.News) map[wire.Key][]Ballot {
 	}
 	ballots := map[wire.Key][]Ballot{}
 	for _, n := range slices.SortedFunc(maps.Keys(nodes), func(a, b *chain.Node) int { return a.Hash.Compare(b.Hash) }) {
+		if n.Header.Removes != chain.RemovalID(n.Removes) { // its votes sign no order of format 3
+			continue
+		}
 		for _, key := range lists.Filter(n.Removes, func(key wire.Key) bool { return !secondHand[n] && l.Barred(key) }) {
 			votes := fresh[n.Hash]
 			if barredNow[key] {
