@@ -83,10 +83,8 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if len(a.Standing.Barred) > maxNamed {
 		return fmt.Errorf("%w: answer", wire.ErrOversized)
 	}
-	if a.Standing.Digest == unsure {
-		if k.facts.counts(from) {
-			k.recovering.raise(from, made)
-		}
+	if a.Standing.Digest == unsure && k.facts.counts(from) {
+		k.recovering.raise(from, made)
 		return nil
 	}
 	if made >= k.recovering.at(from) {

@@ -10,6 +10,7 @@
 package lease
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -234,10 +235,8 @@ func (k *Keeper) LinkUp(peer wire.Key) {
 func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
-	case m.Ask != nil && k.forgetful():
-		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: Standing{Digest: unsure}}})
 	case m.Ask != nil:
-		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.standingAt(k.ownClock(), now.Boot)}})
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.answer()}})
 	case m.Answer != nil:
 		return k.answered(from, m.Answer)
 	case m.Request != nil:
@@ -256,7 +255,19 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	return nil
 }
 
-// unsure is the Digest in a forgetful sealer's answers. No device holds it, so no release is confirmed by one.
+// answer is the standing that this device gives to one that asks.
+func (k *Keeper) answer() Standing {
+	if k.forgetful() {
+		return Standing{Digest: unsure}
+	}
+	s := k.standingAt(k.ownClock(), k.now.Boot)
+	if k.cfg.Restored && !k.facts.counts(k.self) {
+		s.Digest = cmp.Or(s.Digest, unsure) // a digest of many orders matters more
+	}
+	return s
+}
+
+// unsure is the Digest in the answers of a forgetful sealer, or of a restored device that is no voucher. No device holds it, so no release is confirmed by one.
 var unsure = wire.Digest("unsure/1", 0)
 
 // Restored reports whether the disk is an old one, and the device has yet to catch up.

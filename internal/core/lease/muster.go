@@ -10,7 +10,8 @@ import (
 
 // A restored voucher that finds itself the only one has no quorum to tell it what it has forgotten, and
 // that may be that it is no longer alone. So it grants nothing, to itself either, until it holds all that
-// more than half of its devices do, or until the admins have signed on top of its log.
+// more than half of its devices do, or until the admins have signed on top of its log. Devices that
+// were restored too may have forgotten the same, so they count only once nobody is left to ask.
 
 // A muster asks musterBatch devices every musterEvery.
 const (
@@ -20,6 +21,7 @@ const (
 
 type muster struct {
 	// level holds the devices that have answered since the start, and hold nothing that this one lacks.
+	// It is false for those that were restored.
 	level map[wire.Key]bool
 	// have and need are as of the last count.
 	have, need int
@@ -38,8 +40,12 @@ func (k *Keeper) mustering() bool {
 func (k *Keeper) Endorsed() { k.muster.done, k.granter.changed = true, true }
 
 func (k *Keeper) mustered(from wire.Key, s Standing) {
+	restored := s.Digest == unsure
+	if restored {
+		s.Digest = wire.Hash{}
+	}
 	if k.facts.holds(s) {
-		k.muster.level[from] = true
+		k.muster.level[from] = !restored
 	} else {
 		k.cfg.Host.Fetch(from)
 	}
@@ -53,17 +59,20 @@ func (k *Keeper) stepMuster() time.Duration {
 		return m.due
 	}
 	var silent []wire.Key
+	var restored int
 	m.have = 0
 	for member := range k.facts.Roster.Members() {
-		switch {
+		switch sure, level := m.level[member.Key]; {
 		case member.Phone() || !k.plain(member.Key):
-		case m.level[member.Key]:
+		case sure:
 			m.have++
+		case level:
+			restored++
 		default:
 			silent = append(silent, member.Key)
 		}
 	}
-	if m.need = (m.have+len(silent))/2 + 1; m.have >= m.need {
+	if m.need = (m.have+restored+len(silent))/2 + 1; m.have >= m.need || restored > 0 && len(silent) == 0 {
 		k.Endorsed()
 		return pace.Never
 	}
@@ -82,5 +91,6 @@ func (k *Keeper) musterNotice() string {
 		return ""
 	}
 	return fmt.Sprintf("this is the only voucher that its restored disk knows of, so it grants no lease until %d of its devices have shown that it lacks nothing, and %d have; "+
+		"devices that were restored too count only once all have answered; "+
 		"start more of them, or have a whole quorum sign one new change at this device while it runs, such as the removal of one that is gone", k.muster.need, k.muster.have)
 }

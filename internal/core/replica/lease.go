@@ -68,7 +68,7 @@ func (r *Replica) arrived(record []byte) (arrival, error) {
 		return a, nil
 	}
 	a := arrival{BootID: r.cfg.Machine.BootID}
-	if r.cfg.Restored || lease.MayHaveMoved(record, r.cfg.Machine, r.now) {
+	if r.restoration.began || lease.MayHaveMoved(record, r.cfg.Machine, r.now) {
 		a.At = r.now.Boot
 	}
 	return a, err
@@ -87,7 +87,7 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	stored := lease.Stored{Record: record, Marks: marks, Past: past}
 	cfg := lease.Config{
 		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag,
-		Restored: r.cfg.Restored, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
+		Restored: r.restoration.began, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
 	}
 	keeper, err := lease.Open(cfg, facts, r.now)
 	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {

@@ -94,12 +94,12 @@ func TestTheNextDaemonOfARestoredGatewayEndsNoStoredLease(t *testing.T) {
 	g, d := gateways[0], laptops[0]
 	g.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
 	m.run(time.Second, nil)
-	g.machine, d.machine, g.restored = clock.Machine{BootID: "gateway"}, clock.Machine{BootID: "laptop"}, true
+	g.machine, d.machine = clock.Machine{BootID: "gateway"}, clock.Machine{BootID: "laptop"}
 	m.restart(d)
+	g.markRestored()
 	m.restart(g, append([]*device{d}, gateways[1:]...)...)
 	m.run(5*time.Minute, nil)
 	m.isolate(g, d)
-	g.restored = false
 	m.restart(g)
 	m.restart(d, g)
 	if m.run(2*time.Minute, nil); !d.leased() {

@@ -99,7 +99,7 @@ func (d *device) open() (*replica.Replica, error) {
 	return replica.Open(replica.Config{
 		Scope: o.Scope, Self: o.Signer(d.name), Exchange: chaintest.Key(o.Spec.Seed, d.name).Exchange(),
 		Disk: d.disk, Rand: rand.NewChaCha8(wire.Digest("test/1", fmt.Sprint(d.name, d.m.now))), Pin: d.pin,
-		Arriving: d.arriving, Restored: d.restored, Machine: d.machine, Witness: d.witness,
+		Arriving: d.arriving, Machine: d.machine, Witness: d.witness,
 	}, d.time())
 }
 

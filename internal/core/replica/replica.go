@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"fmt"
 	"io"
@@ -39,8 +40,6 @@ type Config struct {
 	Pin chain.Pin
 	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.
 	Barred []wire.Key
-	// Restored means that Disk is known to be a copy, or was lost, and that no lease has come since.
-	Restored bool
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
 	// If it is nil, peers are charged by estimate alone.
 	Spent func() time.Duration
@@ -70,7 +69,8 @@ type Replica struct {
 	urgent            recent
 	stats             Stats
 	// unproven holds the keys whose bars outlasted a power cut and whose orders did not.
-	unproven []wire.Key
+	unproven    []wire.Key
+	restoration restoration
 	// meter is that of the message in hand.
 	meter meter
 	// progress is the last that was reported.
@@ -89,7 +89,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.disk, r.hold = cfg.Disk, holdOf(r.self)
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self})
-	if err != nil {
+	if err = cmp.Or(err, r.readRestoration()); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	if restored := r.ledger.Bar(cfg.Barred).Barred; !r.ledger.Empty() {
@@ -155,15 +155,15 @@ func (r *Replica) finish() {
 
 // Drain returns what the calls since the last Drain have caused.
 func (r *Replica) Drain() Effects {
-	e := r.take(r.now.Boot)
-	e.SyncAt, e.QuietUntil = max(e.SyncAt, r.quietUntil), r.quietUntil
 	if r.stale {
 		r.stale = false
-		e.View = r.view()
+		r.next.View = r.view()
 		if !r.ledger.Empty() {
-			e.Judge = r.ledger.FastJudge()
+			r.next.Judge = r.ledger.FastJudge()
 		}
 	}
+	e := r.take(r.now.Boot)
+	e.SyncAt, e.QuietUntil = max(e.SyncAt, r.quietUntil), r.quietUntil
 	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt())
 	return e
 }
@@ -176,6 +176,7 @@ func (r *Replica) view() *view.View {
 		v.Position, v.Head = r.position(), head.Hash
 	}
 	r.v.fill(v)
+	r.holdBack(v)
 	return v
 }
 

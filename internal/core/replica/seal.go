@@ -74,7 +74,7 @@ func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 // A sole sealer recovers on its own word, which shows nothing.
 func (v *vouching) mayLackVotes() bool {
 	briefed := v.recovered && v.alone == wire.Hash{}
-	return v.r.cfg.Restored && !briefed && (v.keeper == nil || v.keeper.Restored())
+	return v.r.restoration.began && !briefed && (v.keeper == nil || v.keeper.Restored())
 }
 
 func (v *vouching) seat(set wire.Hash) *seat {

@@ -119,8 +119,8 @@ func TestAGatewayRestoredFromWhenItWasTheOnlyVoucherRenewsNobody(t *testing.T) {
 // restore starts a device again from a backup, as the daemon does once it has noticed.
 func (d *device) restore(backup *store.Memory) {
 	d.crash()
-	d.disk, d.restored = backup, true
-	d.disk.Write(store.Batch{replica.LeaseKey: nil})
+	d.disk = backup
+	d.markRestored()
 	d.boot()
 }
 
@@ -301,7 +301,8 @@ func TestARestoredVoucherAndOneThatWasOffAreNoQuorum(t *testing.T) {
 	restored.crash()
 	m.isolate(knows)
 	m.run(time.Minute, nil)
-	restored.disk, restored.restored = backup, true
+	restored.disk = backup
+	restored.markRestored()
 	restored.boot()
 	wasOff.boot()
 	m.link(restored, wasOff)
@@ -368,5 +369,61 @@ func TestARestoredDeviceThatHasRenewedIsAVoucherLikeAnyOther(t *testing.T) {
 	g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{d.key, m.org.Key(laptop(1, 2))}}))
 	if m.run(3*time.Minute, nil); !d.atHead() || !d.leased() || !g.leased() {
 		t.Error("two of three vouchers are up, and give no lease")
+	}
+}
+
+func (d *device) markRestored() {
+	d.disk.Write(replica.MarkRestored())
+	d.disk.Sync()
+}
+
+func TestARestoredDeviceHasNoTunnelsThroughRestartsUntilItRenews(t *testing.T) {
+	m := newMesh(t, 3, 3)
+	gateways, laptops := m.clinics(3, 3)
+	d := laptops[0]
+	m.isolate(d)
+	d.restore(d.disk.Backup())
+	for range 2 {
+		if m.run(time.Minute, nil); d.view.Settled(d.time()) {
+			t.Fatal("with no lease since its restore, it opens tunnels to vouchers")
+		}
+		m.restart(d)
+	}
+	m.tamper = nil
+	m.link(d, gateways[0])
+	m.await("it renews", time.Minute, d.leased)
+	m.run(2*time.Second, nil)
+	m.isolate(d)
+	if m.restart(d); d.view.Restored {
+		t.Error("it still counts as restored after it has renewed")
+	}
+}
+
+func TestASiteThatIsRestoredTogetherDoesNotVouchForItself(t *testing.T) {
+	m := newMesh(t, 1, 6)
+	gateways, laptops := m.clinics(1, 6)
+	g, stolen, away := gateways[0], laptops[3], laptops[4]
+	site, backups := []*device{g, laptops[0], laptops[1], laptops[2]}, map[*device]*store.Memory{}
+	for _, d := range site {
+		backups[d] = d.disk.Backup()
+	}
+	g.propose(m.org.Remove(stolen.name))
+	m.await("the removal is logged", time.Minute, every((*device).atHead, g, away))
+	for _, d := range site {
+		d.restore(backups[d])
+	}
+	m.isolate(site...)
+	m.link(g, site[1:]...)
+	if m.run(time.Minute, g.leased) {
+		t.Error("the gateway renews itself without the removal, on the word of devices that have forgotten it too")
+	}
+	since, keys := g.time().Boot, []wire.Key{laptops[0].key}
+	m.await("a restored laptop still shows as answering", 5*time.Second, func() bool { return len(g.Answering(g.time(), keys, since)) == 1 })
+
+	m.isolate(stolen)
+	m.link(g, away)
+	m.await("it has a lease once every member has answered", time.Minute, g.leased)
+	if !g.view.IsBarred(stolen.key) {
+		t.Error("it has a lease, and lacks the removal")
 	}
 }

@@ -49,7 +49,6 @@ func (d *Daemon) stepAs(first bool, event func(r *replica.Replica, now clock.Tim
 // close the gate, pass the order on, and only then write it down.
 func (d *Daemon) apply(now clock.Time) {
 	effects := d.replica.Drain()
-	d.holdBack(effects.View)
 	d.lane.Publish(&effects)
 	var stamp time.Time
 	if len(effects.Events) > 0 {

@@ -194,7 +194,6 @@ func (d *Daemon) openReplica() (err error) {
 		Exchange: key.Exchange(),
 		Disk:     d.db,
 		Barred:   barred,
-		Restored: d.disk.copied,
 		Spent:    clock.ThreadTime,
 		Witness:  d.witness,
 		Arriving: d.arriving,

@@ -27,7 +27,6 @@ type diskState struct {
 	lost            bool          // the database was missing at the start
 	file            fs.FileInfo   // the one that was opened
 	origin          store.Origin  // at the start
-	copied          bool          // it has been a copy or was lost, and no lease has come since
 	stamped         *view.View    // the replica's, as of the last Restamp
 }
 
@@ -71,24 +70,19 @@ func (d *Daemon) watchDisk() {
 	}
 }
 
-// restoredKey marks a database that may have forgotten removals, until the device's next lease shows that it has caught up.
-const restoredKey = "restored"
-
 // checkOrigin takes the lease from a database that is a copy, once, whether a daemon or a command opens it.
 func (d *Daemon) checkOrigin(name string) error {
 	origin, err := d.db.Origin()
 	record, recordErr := d.db.Get(replica.LeaseKey)
-	mark, markErr := d.db.Get(restoredKey)
-	if err := errors.Join(err, recordErr, markErr); err != nil {
+	if err := errors.Join(err, recordErr); err != nil {
 		return err
 	}
 	if origin == store.Unstamped && madeSince(record, store.Born(name), d.started.Wall) {
 		origin = store.Copy
 	}
-	if d.disk.origin, d.disk.copied = origin, mark != nil; origin == store.Copy || d.disk.lost {
-		d.db.Write(store.Batch{replica.LeaseKey: nil, restoredKey: {1}}, 0)
+	if d.disk.origin = origin; origin == store.Copy || d.disk.lost {
+		d.db.Write(replica.MarkRestored(), 0)
 		d.db.Restamp()
-		d.disk.copied = true
 	}
 	return nil
 }
@@ -103,18 +97,6 @@ func madeSince(record []byte, born, now time.Time) bool {
 
 const copiedWarning = "the state directory was copied or restored, or its disk has lost writes, as a read-only card or an overlay in memory does, so this device has no lease and no tunnels until it renews; " +
 	"with no uplink, carry 'qmesh export' out and back"
-
-// holdBack keeps every tunnel of a restored device shut until it has a lease. If it
-// were only lapsed, it would serve a member or a voucher whose removal it has forgotten. It needs mu.
-func (d *Daemon) holdBack(v *view.View) {
-	if v == nil || !d.disk.copied {
-		return
-	}
-	if v.Restored = v.LeaseEnd == 0; !v.Restored {
-		d.disk.copied = false
-		d.db.Write(store.Batch{restoredKey: nil}, d.disk.written)
-	}
-}
 
 // restamp outdates every copy of the database from before a change in who belongs. It needs mu.
 func (d *Daemon) restamp(v *view.View) {

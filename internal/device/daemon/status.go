@@ -79,7 +79,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	if d.disk.lost {
 		s.Warnings = append(s.Warnings, store.DatabaseFile+" was missing when the daemon started, so the log is taken from other devices")
 	}
-	if s.Restored = d.disk.copied; s.Restored {
+	if s.Restored = v.Restored; s.Restored {
 		s.Warnings = append(s.Warnings, copiedWarning)
 	}
 	if stats.Problem != "" {
