@@ -6,7 +6,7 @@ Most laptops run Windows, where qmesh had only routes. The routes go with the da
 No LAN could prove itself either, and a laptop at its own clinic routed its gateway's endpoint into the tunnel.
 
 Wine opens no filtering engine, loads no Wintun and adds no route. So the design had to put nearly all that can be wrong into code that runs anywhere.
-**Nothing here has run on real Windows or on a Mac, and nothing was timed.**
+**Nothing here has run on real Windows or on a Mac.**
 
 ## The filters
 
@@ -24,7 +24,7 @@ needs a watcher is in a dynamic session, which Windows ends with the process. Th
 | option | verdict |
 |---|---|
 | WireGuard's firewall package | its filters block everything, and end with the process |
-| a transaction | the right tool, but the `wf` library exports none. Our own bindings would be several hundred lines of structures that cannot be run here |
+| a transaction | it covers one session, and the persistent and dynamic filters need one each |
 | two sublayers, used in turn | each proof would rewrite every persistent filter |
 | a safe order | chosen |
 
@@ -32,8 +32,6 @@ Add the new filters from the heaviest down, and then delete the old from the lig
 So the heaviest filter that matches a packet is that packet's deciding filter in one of the two sets. A crash half way is harmless for the same reason.
 
 A filter's key is a hash of its contents, with its weight and lifetime. So a repair needs only the list of keys.
-Reading the library showed three traps: its listing leaves out boot-time filters, which could then never be removed; that listing fails on any
-filter that it cannot parse; and it panics past 102 conditions. So qmesh lists the keys itself, and puts at most 96 prefixes in a filter.
 
 The daemon's ports are opened by a hard permit, as WireGuard does for its service. A Defender Firewall rule would need COM, would outlive the daemon, and is ignored where group policy allows no local rules.
 
@@ -49,7 +47,17 @@ Three things were missing.
 
 Linux sorts one port's datagrams among several sockets. On Windows a second socket on the port gets an undefined share of them, and a second port needs its own NAT mappings and a change on the wire.
 So the port stays one socket. Its reader already did nothing but sort. On the way out, removals and leases now take a lock that stops new writes, and the send buffer is 64 KiB in place of 7 MiB.
-By arithmetic that is 52 ms of backlog at 10 Mbit/s, in place of 5.9 s. What the smaller buffer costs in throughput is not known.
+
+Under Wine, 8 writers filled a link of 10 Mbit/s while 40 removals were sent. The queues there are Linux's, and each row is one run.
+
+| | median delay | longest | bulk rate |
+|---|---|---|---|
+| before | 2,032 ms | 2,305 ms | 9.69 Mbit/s |
+| the lock alone | 1,960 ms | 1,964 ms | 9.69 Mbit/s |
+| the small buffer alone | 124 ms | 1,009 ms | 9.69 Mbit/s |
+| both | 40 ms | 43 ms | 9.69 Mbit/s |
+
+No test keeps this. What the small buffer costs on a fast link is not known.
 
 ## What the tests show
 
@@ -58,7 +66,15 @@ By arithmetic that is 52 ms of backlog at 10 Mbit/s, in place of 5.9 s. What the
 | `winfw`'s model | 53 flows under 11 plans: with the daemon, without it and at boot. Each step of the 144 replacements among those plans and none | that Windows arbitrates as its documents say. The flows restate Linux's promises, whose own tests need a kernel |
 | `.ci/wine/tun/story` | which filters and routes the unchanged program asks for, decoded by MinGW's headers, through a crash, two kinds of move and a stopped engine | that Windows accepts them, or blocks anything |
 
-## A wrong first draft
+No test covers the look-up of a hub through a fenced name server on Windows, apart from its filter.
 
-The first draft copied Linux, and turned the tunnel off when the filter failed. Linux then has its second guard. On Windows, off meant no routes,
+## What went wrong
+
+The first version called WFP through `github.com/tailscale/wf`, the only Go library found that sets persistent filters. The daemon died in one of its first six runs of the story.
+The library's allocator does not align, so after a program's ID it writes a structure at an unaligned address, and Go's runtime stops if the collector is marking just then.
+The library also cannot list boot-time filters, and panics past 102 conditions. So qmesh has its own bindings for eleven calls, and the stand-in checks their layout. The story then passed with the collector at `GOGC=1`.
+
+The story's first version passed with `IP_PKTINFO` switched off: the proof came although the laptop could no longer send to its gateway. The story now holds the proof back, and needs the tunnel to work without it.
+
+An early draft copied Linux, and turned the tunnel off when the filter failed. Linux then has its second guard. On Windows, off meant no routes,
 so a stopped filtering service would have sent everything in the clear. The tunnel now keeps its routes and drops what they bring.

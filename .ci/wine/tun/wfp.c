@@ -9,6 +9,8 @@
 enum { PERSISTENT = 1, BOOT_TIME = 2, CLEAR_ACTION_RIGHT = 8, DYNAMIC_SESSION = 1, MOST = 256 };
 enum { CONNECT = 1, ACCEPT = 2, SEND = 4, RECEIVE = 8, FORWARD = 16, FLOWS = CONNECT | ACCEPT, PACKETS = SEND | RECEIVE };
 
+_Static_assert(sizeof(FWPM_SESSION0) == 72 && sizeof(FWPM_SUBLAYER0) == 72 && sizeof(FWPM_FILTER0) == 200 && sizeof(FWPM_FILTER_ENUM_TEMPLATE0) == 72, "as in winfw's test");
+
 static struct { const char *name; GUID key; } layers[] = {
 	{"connect", {0xc38d57d1, 0x05a7, 0x4c33, {0x90, 0x4f, 0x7f, 0xbc, 0xee, 0xe6, 0x0e, 0x82}}},
 	{"accept", {0xe1cd9fe7, 0xf4b5, 0x4273, {0x96, 0xc0, 0x59, 0x2e, 0x48, 0x7b, 0x86, 0x50}}},
@@ -17,20 +19,20 @@ static struct { const char *name; GUID key; } layers[] = {
 	{"forward", {0xa82acc24, 0x4ee1, 0x4ee1, {0xb4, 0x65, 0xfd, 0x1d, 0x25, 0xcb, 0x10, 0xa4}}},
 };
 
-static struct { const char *name; int layers; FWPM_FIELD_TYPE kind; FWP_DATA_TYPE type; GUID key; } fields[] = {
-	{"local", FLOWS | PACKETS, FWPM_FIELD_IP_ADDRESS, FWP_UINT32, {0xd9ee00de, 0xc1ef, 0x4617, {0xbf, 0xe3, 0xff, 0xd8, 0xf5, 0xa0, 0x89, 0x57}}},
-	{"remote", FLOWS | PACKETS, FWPM_FIELD_IP_ADDRESS, FWP_UINT32, {0xb235ae9a, 0x1d64, 0x49b8, {0xa4, 0x4c, 0x5f, 0xf3, 0xd9, 0x09, 0x50, 0x45}}},
-	{"source", FORWARD, FWPM_FIELD_IP_ADDRESS, FWP_UINT32, {0xae96897e, 0x2e94, 0x4bc9, {0xb3, 0x13, 0xb2, 0x7e, 0xe8, 0x0e, 0x57, 0x4d}}},
-	{"destination", FORWARD, FWPM_FIELD_IP_ADDRESS, FWP_UINT32, {0x2d79133b, 0xb390, 0x45c6, {0x86, 0x99, 0xac, 0xac, 0xea, 0xaf, 0xed, 0x33}}},
-	{"index", PACKETS, FWPM_FIELD_RAW_DATA, FWP_UINT32, {0x667fd755, 0xd695, 0x434a, {0x8a, 0xf5, 0xd3, 0x83, 0x5a, 0x12, 0x59, 0xbc}}},
-	{"in", FORWARD, FWPM_FIELD_RAW_DATA, FWP_UINT32, {0x2311334d, 0xc92d, 0x45bf, {0x94, 0x96, 0xed, 0xf4, 0x47, 0x82, 0x0e, 0x2d}}},
-	{"out", FORWARD, FWPM_FIELD_RAW_DATA, FWP_UINT32, {0x35cf6522, 0x4139, 0x45ee, {0xa0, 0xd5, 0x67, 0xb8, 0x09, 0x49, 0xd8, 0x79}}},
-	{"luid", FLOWS, FWPM_FIELD_RAW_DATA, FWP_UINT64, {0x4cd62a49, 0x59c3, 0x4969, {0xb7, 0xf3, 0xbd, 0xa5, 0xd3, 0x28, 0x90, 0xa4}}},
-	{"protocol", FLOWS, FWPM_FIELD_RAW_DATA, FWP_UINT8, {0x3971ef2b, 0x623e, 0x4f9a, {0x8c, 0xb1, 0x6e, 0x79, 0xb8, 0x06, 0xb9, 0xa7}}},
-	{"local-port", FLOWS, FWPM_FIELD_RAW_DATA, FWP_UINT16, {0x0c1ba1af, 0x5765, 0x453f, {0xaf, 0x22, 0xa8, 0xf7, 0x91, 0xac, 0x77, 0x5b}}},
-	{"remote-port", FLOWS, FWPM_FIELD_RAW_DATA, FWP_UINT16, {0xc35a604d, 0xd22b, 0x4e1a, {0x91, 0xb4, 0x68, 0xf6, 0x74, 0xee, 0x67, 0x4b}}},
-	{"program", FLOWS, FWPM_FIELD_RAW_DATA, FWP_BYTE_BLOB_TYPE, {0xd78e1e87, 0x8644, 0x4ea5, {0x94, 0x37, 0xd8, 0x09, 0xec, 0xef, 0xc9, 0x71}}},
-	{"flags", FLOWS | PACKETS, FWPM_FIELD_FLAGS, FWP_UINT32, {0x632ce23b, 0x5167, 0x435c, {0x86, 0xd7, 0xe9, 0x03, 0x68, 0x4a, 0xa8, 0x0c}}},
+static struct { const char *name; int layers; FWP_DATA_TYPE type; GUID key; } fields[] = {
+	{"local", FLOWS | PACKETS, FWP_V4_ADDR_MASK, {0xd9ee00de, 0xc1ef, 0x4617, {0xbf, 0xe3, 0xff, 0xd8, 0xf5, 0xa0, 0x89, 0x57}}},
+	{"remote", FLOWS | PACKETS, FWP_V4_ADDR_MASK, {0xb235ae9a, 0x1d64, 0x49b8, {0xa4, 0x4c, 0x5f, 0xf3, 0xd9, 0x09, 0x50, 0x45}}},
+	{"source", FORWARD, FWP_V4_ADDR_MASK, {0xae96897e, 0x2e94, 0x4bc9, {0xb3, 0x13, 0xb2, 0x7e, 0xe8, 0x0e, 0x57, 0x4d}}},
+	{"destination", FORWARD, FWP_V4_ADDR_MASK, {0x2d79133b, 0xb390, 0x45c6, {0x86, 0x99, 0xac, 0xac, 0xea, 0xaf, 0xed, 0x33}}},
+	{"index", PACKETS, FWP_UINT32, {0x667fd755, 0xd695, 0x434a, {0x8a, 0xf5, 0xd3, 0x83, 0x5a, 0x12, 0x59, 0xbc}}},
+	{"in", FORWARD, FWP_UINT32, {0x2311334d, 0xc92d, 0x45bf, {0x94, 0x96, 0xed, 0xf4, 0x47, 0x82, 0x0e, 0x2d}}},
+	{"out", FORWARD, FWP_UINT32, {0x35cf6522, 0x4139, 0x45ee, {0xa0, 0xd5, 0x67, 0xb8, 0x09, 0x49, 0xd8, 0x79}}},
+	{"luid", FLOWS, FWP_UINT64, {0x4cd62a49, 0x59c3, 0x4969, {0xb7, 0xf3, 0xbd, 0xa5, 0xd3, 0x28, 0x90, 0xa4}}},
+	{"protocol", FLOWS, FWP_UINT8, {0x3971ef2b, 0x623e, 0x4f9a, {0x8c, 0xb1, 0x6e, 0x79, 0xb8, 0x06, 0xb9, 0xa7}}},
+	{"local-port", FLOWS, FWP_UINT16, {0x0c1ba1af, 0x5765, 0x453f, {0xaf, 0x22, 0xa8, 0xf7, 0x91, 0xac, 0x77, 0x5b}}},
+	{"remote-port", FLOWS, FWP_UINT16, {0xc35a604d, 0xd22b, 0x4e1a, {0x91, 0xb4, 0x68, 0xf6, 0x74, 0xee, 0x67, 0x4b}}},
+	{"program", FLOWS, FWP_BYTE_BLOB_TYPE, {0xd78e1e87, 0x8644, 0x4ea5, {0x94, 0x37, 0xd8, 0x09, 0xec, 0xef, 0xc9, 0x71}}},
+	{"flags", FLOWS | PACKETS, FWP_UINT32, {0x632ce23b, 0x5167, 0x435c, {0x86, 0xd7, 0xe9, 0x03, 0x68, 0x4a, 0xa8, 0x0c}}},
 };
 
 /* A dynamic filter's file is held open, and goes when it is closed or the process ends. */
@@ -50,11 +52,16 @@ STANDIN(FwpmEngineClose0)(Session *s) {
 	return free(s), 0;
 }
 
+static GUID sublayer;
+
+STANDIN(FwpmSubLayerAdd0)(Session *s, FWPM_SUBLAYER0 *added, void *access) {
+	if (s->dynamic || !(added->flags & PERSISTENT)) return FWP_E_LIFETIME_MISMATCH;
+	sublayer = added->subLayerKey;
+	return added->weight == USHRT_MAX ? 0 : FWP_E_INVALID_WEIGHT;
+}
+
 STANDIN(FwpmFreeMemory0)(void **p) { return free(*p), 0; }
-STANDIN(FwpmSubLayerAdd0)(Session *s, FWPM_SUBLAYER0 *sublayer, void *access) { return s->dynamic || !(sublayer->flags & PERSISTENT) ? FWP_E_LIFETIME_MISMATCH : 0; }
 STANDIN(FwpmSubLayerDeleteByKey0)(Session *s, GUID *key) { return 0; }
-STANDIN(FwpmLayerCreateEnumHandle0)(Session *s, void *wanted, Listing **l) { return *l = calloc(1, sizeof **l), 0; }
-STANDIN(FwpmLayerDestroyEnumHandle0)(Session *s, Listing *l) { return free(l), 0; }
 STANDIN(FwpmFilterCreateEnumHandle0)(Session *s, FWPM_FILTER_ENUM_TEMPLATE0 *wanted, Listing **l) { return *l = calloc(1, sizeof **l), (*l)->wanted = *wanted, 0; }
 STANDIN(FwpmFilterDestroyEnumHandle0)(Session *s, Listing *l) { return free(l), 0; }
 
@@ -62,18 +69,6 @@ STANDIN(FwpmGetAppIdFromFileName0)(wchar_t *path, FWP_BYTE_BLOB **id) {
 	UINT32 size = 2 * wcslen(path) + 2;
 	*id = malloc(sizeof **id + size);
 	**id = (FWP_BYTE_BLOB){size, memcpy(*id + 1, path, size)};
-	return 0;
-}
-
-STANDIN(FwpmLayerEnum0)(Session *s, Listing *l, UINT32 most, void **found, UINT32 *count) {
-	struct { FWPM_LAYER0 *list[ARRAYSIZE(layers)], layers[ARRAYSIZE(layers)]; FWPM_FIELD0 fields[ARRAYSIZE(layers)][ARRAYSIZE(fields)]; } *all;
-	*found = all = calloc(1, sizeof *all), *count = l->over++ ? 0 : ARRAYSIZE(layers);
-	for (int i = 0; i < *count; i++) {
-		FWPM_LAYER0 *layer = all->list[i] = &all->layers[i];
-		layer->layerKey = layers[i].key, layer->field = all->fields[i];
-		for (int j = 0; j < ARRAYSIZE(fields); j++)
-			if (fields[j].layers & 1 << i) layer->field[layer->numFields++] = (FWPM_FIELD0){&fields[j].key, fields[j].kind, fields[j].type};
-	}
 	return 0;
 }
 
@@ -90,10 +85,18 @@ static const char *name_of(GUID *layer) {
 	return "unknown";
 }
 
-static int describe(char *text, FWPM_FILTER_CONDITION0 *c) {
-	int i = 0;
-	while (!IsEqualGUID(&c->fieldKey, &fields[i].key)) i++; /* the library passes only what the layer has */
-	const char *name = fields[i].name;
+/* It returns NULL unless the layer has that field, and the condition has the field's type and its kind of match. */
+static const char *field_of(GUID *layer, FWPM_FILTER_CONDITION0 *c) {
+	for (int l = 0; l < ARRAYSIZE(layers); l++)
+		for (int i = 0; i < ARRAYSIZE(fields); i++)
+			if (IsEqualGUID(layer, &layers[l].key) && IsEqualGUID(&c->fieldKey, &fields[i].key) && fields[i].layers & 1 << l) {
+				FWP_MATCH_TYPE match = strcmp(fields[i].name, "flags") ? FWP_MATCH_EQUAL : FWP_MATCH_FLAGS_ALL_SET;
+				return c->conditionValue.type == fields[i].type && c->matchType == match ? fields[i].name : NULL;
+			}
+	return NULL;
+}
+
+static int describe(char *text, const char *name, FWPM_FILTER_CONDITION0 *c) {
 	FWP_CONDITION_VALUE0 v = c->conditionValue;
 	switch (v.type) {
 	case FWP_UINT8: return sprintf(text, " %s=%u", name, v.uint8);
@@ -109,11 +112,17 @@ STANDIN(FwpmFilterAdd0)(Session *s, FWPM_FILTER0 *f, void *access, UINT64 *id) {
 	int life = f->flags & (PERSISTENT | BOOT_TIME), slot = 0;
 	if (life == (PERSISTENT | BOOT_TIME)) return FWP_E_INVALID_FLAGS;
 	if (life && s->dynamic) return FWP_E_DYNAMIC_SESSION_IN_PROGRESS;
+	if (!IsEqualGUID(&f->subLayerKey, &sublayer)) return FWP_E_SUBLAYER_NOT_FOUND;
+	if (f->action.type != FWP_ACTION_BLOCK && f->action.type != FWP_ACTION_PERMIT) return FWP_E_INVALID_ACTION_TYPE;
 	if (!f->displayData.name) return FWP_E_NULL_DISPLAY_NAME;
 	const char *lives[] = {s->dynamic ? "dynamic" : "static", "persistent", "boot"};
 	const char *action = f->action.type == FWP_ACTION_BLOCK ? "block" : f->flags & CLEAR_ACTION_RIGHT ? "hard-permit" : "permit";
 	char path[64], line[8192], *end = line + sprintf(line, "%s %s %s", lives[life], name_of(&f->layerKey), action);
-	for (int i = 0; i < f->numFilterConditions; i++) end += describe(end, &f->filterCondition[i]);
+	for (int i = 0; i < f->numFilterConditions; i++) {
+		const char *field = field_of(&f->layerKey, &f->filterCondition[i]);
+		if (!field) return FWP_E_CONDITION_NOT_FOUND;
+		end += describe(end, field, &f->filterCondition[i]);
+	}
 	end += sprintf(end, " weight=%llu\n", *f->weight.uint64);
 	HANDLE file = CreateFileA(path_of(&f->filterKey, path), GENERIC_WRITE, FILE_SHARE_READ, NULL, CREATE_NEW, s->dynamic ? FILE_FLAG_DELETE_ON_CLOSE : 0, NULL);
 	if (file == INVALID_HANDLE_VALUE) return FWP_E_ALREADY_EXISTS;

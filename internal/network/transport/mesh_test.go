@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -96,7 +98,9 @@ func newMesh(t *testing.T, sites []wan.Site, specs ...spec) *mesh {
 		hosts = append(hosts, wan.Host{Site: specs[i].site, Real: addr})
 	}
 	w, err := wan.Create(t.TempDir(), 1, sites, hosts)
-	if err != nil {
+	if errors.Is(err, errors.ErrUnsupported) && runtime.GOOS == "windows" {
+		t.Skip(err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	m, members := &mesh{WAN: w, t: t}, rosterOf(t, specs)

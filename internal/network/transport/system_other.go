@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -19,12 +18,8 @@ import (
 // sendBuffer is small, since an order cannot overtake what the port's one socket already holds.
 const sendBuffer = 64 << 10
 
-var (
-	// rightOfWay is locked to send a removal or a lease, and shared to send anything else. So those wait only for the writes that have begun.
-	rightOfWay sync.RWMutex
-	// lans are the machine's, as of the last listLinks.
-	lans atomic.Pointer[[]netmon.LAN]
-)
+// lans are the machine's, as of the last listLinks.
+var lans atomic.Pointer[[]netmon.LAN]
 
 func (p *systemPort) tune() error {
 	_, _ = p.Conns[0].SetReadBuffer(socketBuffer), p.Conns[0].SetWriteBuffer(sendBuffer) // smaller ones only cost packets in a burst
@@ -39,11 +34,11 @@ func runLength([][]byte) int { return 1 }
 
 func (p *systemPort) write(packets [][]byte, _ netip.Addr, to netip.AddrPort) error {
 	if packet.LaneOf(packets[0]) <= packet.LeaseLane {
-		rightOfWay.Lock()
-		defer rightOfWay.Unlock()
+		p.rightOfWay.Lock()
+		defer p.rightOfWay.Unlock()
 	} else {
-		rightOfWay.RLock()
-		defer rightOfWay.RUnlock()
+		p.rightOfWay.RLock()
+		defer p.rightOfWay.RUnlock()
 	}
 	if lan, ok := p.lanOf(to.Addr()); ok {
 		if _, _, err := p.Conns[0].WriteMsgUDPAddrPort(packets[0], leaveBy(lan), to); err == nil { // otherwise the machine may just have left it

@@ -29,6 +29,8 @@ type systemPort struct {
 	opened time.Time
 	// proved is set once it has got an answer that no other port got, and used by each packet after that.
 	proved, used, closed atomic.Bool
+	// Where the port is one socket, removals and leases lock rightOfWay and all else shares it. So they wait only for the writes that have begun.
+	rightOfWay sync.RWMutex //nolint:unused // only on Linux
 }
 
 // A datagram holds one packet, or several of segment bytes that the kernel has joined.

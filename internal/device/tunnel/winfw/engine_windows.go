@@ -1,15 +1,16 @@
 package winfw
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"unsafe"
 
-	"github.com/tailscale/wf"
 	"golang.org/x/sys/windows"
 	"golang.zx2c4.com/wireguard/windows/tunnel/winipcfg"
 
@@ -17,17 +18,12 @@ import (
 )
 
 // sublayer has no provider, and nor have its filters: Windows may disable those of a provider whose service does not start by itself.
-var sublayer = wf.SublayerID{Data1: 0x8c0f6d52, Data2: 0x31b7, Data3: 0x4e9a, Data4: [8]byte{0xa6, 0x1d, 0x5b, 'q', 'm', 'e', 's', 'h'}}
-
-var layers = [...]wf.LayerID{
-	Connect: wf.LayerALEAuthConnectV4, Accept: wf.LayerALEAuthRecvAcceptV4,
-	Send: wf.LayerOutboundIPPacketV4, Receive: wf.LayerInboundIPPacketV4, Forward: wf.LayerIPForwardV4,
-}
+var sublayer = Key([]byte("qmesh guards v1."))
 
 // An Engine is the system's Table. Its zero value is ready, and connects when it is first used.
 type Engine struct {
 	// All that a dynamic session adds goes with it, so the other filters need a session of their own.
-	lasting, dynamic *wf.Session
+	lasting, dynamic session
 	daemon           string
 }
 
@@ -49,46 +45,45 @@ func luidOf(index int) uint64 {
 }
 
 func (e *Engine) connect() error {
-	if e.lasting != nil {
+	if e.lasting != 0 {
 		return nil
 	}
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	if e.lasting, err = wf.New(&wf.Options{Name: "qmesh"}); err != nil {
+	if e.lasting, err = openSession(0); err != nil {
 		return err
 	}
-	if e.dynamic, err = wf.New(&wf.Options{Name: "qmesh daemon", Dynamic: true}); err != nil {
+	if e.dynamic, err = openSession(dynamicSession); err != nil {
 		return err
 	}
-	if e.daemon, err = wf.AppID(program); err != nil {
+	if e.daemon, err = appID(program); err != nil {
 		return err
 	}
-	return except(windows.FWP_E_ALREADY_EXISTS, e.lasting.AddSublayer(&wf.Sublayer{ID: sublayer, Name: "qmesh guards", Persistent: true, Weight: math.MaxUint16}))
-}
-
-func except(code windows.Handle, err error) error {
-	if errors.Is(err, syscall.Errno(code)) {
+	err = e.lasting.addSublayer(&fwpmSublayer{object: object{key: sublayer, name: windows.StringToUTF16Ptr("qmesh guards"), flags: flagPersistent}, weight: math.MaxUint16})
+	if errors.Is(err, syscall.Errno(windows.FWP_E_ALREADY_EXISTS)) {
 		return nil
 	}
 	return err
 }
 
 // Close ends the dynamic filters. The rest stay.
-func (e *Engine) Close() (err error) {
-	for _, s := range []*wf.Session{e.dynamic, e.lasting} {
-		if s != nil {
-			err = errors.Join(err, s.Close())
-		}
-	}
+func (e *Engine) Close() error {
+	err := errors.Join(e.dynamic.close(), e.lasting.close())
 	*e = Engine{}
 	return err
 }
 
-// Held reports whether a running process keeps the filters.
+// Held reports whether a running process keeps the filters. Whoever cannot list them cannot change them either.
 func Held() bool {
-	keys, _ := new(Engine).Keys() // whoever cannot list them cannot change them either
+	s, err := openSession(0)
+	if err != nil {
+		return false
+	}
+	e := Engine{lasting: s}
+	defer e.Close()
+	keys, _ := e.Keys()
 	return slices.ContainsFunc(keys, Key.dynamic)
 }
 
@@ -102,60 +97,88 @@ func Remove() error {
 	if err := Replace(&e, nil); err != nil {
 		return err
 	}
-	return errors.Join(e.lasting.DeleteSublayer(sublayer), forgetStanding())
+	return errors.Join(e.lasting.deleteSublayer(sublayer), forgetStanding())
 }
 
-// Add implements Table.
-func (e *Engine) Add(f Filter) error {
-	rule := &wf.Rule{
-		ID: f.Key().id(), Name: "qmesh: an opening", Layer: layers[f.Layer], Sublayer: sublayer, Weight: uint64(f.Weight), Conditions: f.conditions(),
-		Action: wf.ActionPermit, HardAction: f.Weight.Action() == HardPermit, Persistent: f.Lifetime == Persistent, BootTime: f.Lifetime == BootTime,
+// Keys implements Table.
+func (e *Engine) Keys() (keys []Key, _ error) {
+	for _, layer := range layers {
+		more, err := e.lasting.keysAt(layer)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, more...)
 	}
-	if f.Weight.Action() == Block {
-		rule.Name, rule.Action = "qmesh: not outside the tunnel", wf.ActionBlock
+	return keys, nil
+}
+
+func (e *Engine) sessionFor(k Key) session {
+	if k.dynamic() {
+		return e.dynamic
 	}
-	if f.Lifetime == Dynamic {
-		return e.dynamic.AddRule(rule)
-	}
-	return e.lasting.AddRule(rule)
+	return e.lasting
 }
 
 // Delete implements Table.
-func (e *Engine) Delete(k Key) error {
-	if k.dynamic() {
-		return e.dynamic.DeleteRule(k.id())
+func (e *Engine) Delete(k Key) error { return e.sessionFor(k).deleteFilter(k) }
+
+// Add implements Table.
+func (e *Engine) Add(f Filter) error {
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	conditions := f.conditions(&pins)
+	raw := fwpmFilter{
+		object: object{key: f.Key(), name: windows.StringToUTF16Ptr("qmesh: an opening"), flags: [...]uint32{Persistent: flagPersistent, BootTime: flagBootTime, Dynamic: 0}[f.Lifetime]},
+		layer:  layers[f.Layer], sublayer: sublayer, weight: pinned(&pins, typeUint64, uint64(f.Weight)),
+		count: uint32(len(conditions)), conditions: unsafe.SliceData(conditions), action: actionPermit,
 	}
-	return e.lasting.DeleteRule(k.id())
+	switch f.Weight.Action() {
+	case Block:
+		raw.name, raw.action = windows.StringToUTF16Ptr("qmesh: not outside the tunnel"), actionBlock
+	case HardPermit:
+		raw.flags |= flagClearActionRight
+	case Permit:
+	}
+	return e.sessionFor(raw.key).addFilter(&raw)
 }
 
-func (k Key) id() (id wf.RuleID) {
-	*(*Key)(unsafe.Pointer(&id)) = k
-	return id
+func pinned[T uint64 | [2]uint32 | blob](pins *runtime.Pinner, kind uint32, data T) value {
+	pins.Pin(&data)
+	return value{kind, uintptr(unsafe.Pointer(&data))}
 }
 
 // conditions keeps those of one field together, which is how WFP is told that any of them may hold.
-func (f Filter) conditions() []*wf.Match {
-	local, remote, in, out := wf.FieldIPLocalAddress, wf.FieldIPRemoteAddress, wf.FieldInterfaceIndex, wf.FieldInterfaceIndex
-	if f.Layer == Forward {
-		local, remote, in, out = wf.FieldIPSourceAddress, wf.FieldIPDestinationAddress, wf.FieldSourceInterfaceIndex, wf.FieldDestinationInterfaceIndex
-	}
-	all := slices.Concat(
-		equal(local, f.Local...), equal(remote, f.Remote...), equal(in, uint32(f.In)), equal(out, uint32(f.Out)),
-		equal(wf.FieldIPLocalInterface, f.LUID), equal(wf.FieldIPProtocol, f.Proto), equal(wf.FieldALEAppID, f.Program),
-		equal(wf.FieldIPLocalPort, f.LocalPort), equal(wf.FieldIPRemotePort, f.RemotePort))
-	if f.Loopback {
-		all = append(all, &wf.Match{Field: wf.FieldFlags, Op: wf.MatchTypeFlagsAllSet, Value: wf.ConditionFlagIsLoopback})
-	}
-	return all
-}
-
-// equal returns a condition for each value that is not zero.
-func equal[T netip.Prefix | uint8 | uint16 | uint32 | uint64 | string](field wf.FieldID, values ...T) (conditions []*wf.Match) {
-	var zero T
-	for _, value := range values {
-		if value != zero {
-			conditions = append(conditions, &wf.Match{Field: field, Op: wf.MatchTypeEqual, Value: value})
+func (f Filter) conditions(pins *runtime.Pinner) (all []condition) {
+	number := func(field windows.GUID, kind uint32, n int) {
+		if n != 0 {
+			all = append(all, condition{field, matchEqual, value{kind, uintptr(n)}})
 		}
 	}
-	return conditions
+	hosts := func(field windows.GUID, prefixes []netip.Prefix) {
+		for _, p := range prefixes {
+			addrAndMask := [2]uint32{binary.BigEndian.Uint32(p.Addr().AsSlice()), math.MaxUint32 << (32 - p.Bits())}
+			all = append(all, condition{field, matchEqual, pinned(pins, typeV4AddrMask, addrAndMask)})
+		}
+	}
+	local, remote, in, out := ipLocalAddress, ipRemoteAddress, interfaceIndex, interfaceIndex
+	if f.Layer == Forward {
+		local, remote, in, out = ipSourceAddress, ipDestinationAddress, sourceInterfaceIndex, destinationInterfaceIndex
+	}
+	hosts(local, f.Local)
+	hosts(remote, f.Remote)
+	number(in, typeUint32, f.In)
+	number(out, typeUint32, f.Out)
+	number(ipProtocol, typeUint8, int(f.Proto))
+	number(ipLocalPort, typeUint16, int(f.LocalPort))
+	number(ipRemotePort, typeUint16, int(f.RemotePort))
+	if f.LUID != 0 {
+		all = append(all, condition{ipLocalInterface, matchEqual, pinned(pins, typeUint64, f.LUID)})
+	}
+	if id := []byte(f.Program); len(id) > 0 {
+		all = append(all, condition{aleAppID, matchEqual, pinned(pins, typeBlob, blob{uint32(len(id)), &id[0]})})
+	}
+	if f.Loopback {
+		all = append(all, condition{conditionFlags, matchFlagsAllSet, value{typeUint32, isLoopback}})
+	}
+	return all
 }

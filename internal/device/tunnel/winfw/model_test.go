@@ -60,11 +60,11 @@ func inForce(filters []Filter, lifetimes ...Lifetime) []Filter {
 	return slices.DeleteFunc(slices.Clone(filters), func(f Filter) bool { return !slices.Contains(lifetimes, f.Lifetime) })
 }
 
-// wellFormed reports whether a filter uses only the conditions that its layer has, and no more than the library can pass.
+// wellFormed reports whether a filter uses only the conditions that its layer has.
 func wellFormed(f Filter) bool {
 	ofFlow := f.LUID+uint64(f.Proto)+uint64(f.LocalPort)+uint64(f.RemotePort) != 0 || f.Program != ""
 	lacks := [...]bool{Connect: f.In+f.Out != 0, Accept: f.In+f.Out != 0, Send: ofFlow || f.In != 0, Receive: ofFlow || f.Out != 0, Forward: ofFlow || f.Loopback}
-	return !lacks[f.Layer] && len(f.Local)+len(f.Remote) <= 96
+	return !lacks[f.Layer]
 }
 
 // A table calls changed after each step.

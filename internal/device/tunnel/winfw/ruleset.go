@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/device/tunnel/netplan"
 )
 
-// maxPrefixes keeps a filter's conditions within the 102 that the library can pass.
+// maxPrefixes keeps each filter small, since Microsoft states no limit on its conditions.
 const maxPrefixes = 64
 
 // A Machine is what the filters need to know beyond the plan.
@@ -154,7 +154,7 @@ func (r *ruleset) guardForwarding() {
 // serve ties each served host to the links that lead to it, and lets what it sends to the mesh leave only by the tunnel.
 func (r *ruleset) serve() {
 	r.addFor(r.Served, Persistent, fence, Match{}, Connect, Forward)
-	for served := range slices.Chunk(r.Served, maxPrefixes/2) {
+	for served := range slices.Chunk(r.Served, maxPrefixes) {
 		r.addFor(r.Fenced, Persistent, ownHosts, Match{Local: served}, Forward)
 	}
 	var earlier []netip.Prefix
