@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -63,7 +65,9 @@ func (a *arrears) read(r *Record) {
 			a.missing[m.Key] = true
 		}
 		if len(part.Names()) > 0 {
-			part.Nonce = Revive(c).Nonce
+			if part.Nonce, part.Revives = nextNonce(&c), lineage(&c, &r.Entry.Header); part.Revives != nil {
+				part.FirstLogged = cmp.Or(c.FirstLogged, r.Entry.Header.Position)
+			}
 			a.debts = append(a.debts, debt{Revival{part, r.Votes}, c.ID(), r.Entry.Header.Position})
 		}
 	}
@@ -73,7 +77,7 @@ func (a *arrears) read(r *Record) {
 func (a *arrears) renew(cancelled roster.Change) {
 	for i := range a.debts {
 		if d := &a.debts[i]; d.Nonce == cancelled.Nonce {
-			d.Nonce = Revive(cancelled).Nonce
+			d.Nonce = nextNonce(&cancelled)
 		}
 	}
 }
@@ -82,7 +86,8 @@ func (a *arrears) renew(cancelled roster.Change) {
 func (a *arrears) yield(later *roster.Change) {
 	for i := range a.debts {
 		d := &a.debts[i]
-		if seen := later.Base >= d.position || slices.Contains(later.Follows, d.origin); seen || later.Nonce == d.Nonce {
+		follows := slices.Contains(later.Follows, d.origin) || len(lists.Among(later.Follows, d.Revives)) > 0
+		if later.Base >= d.position || follows || later.Nonce == d.Nonce {
 			d.Change = d.Yielding(later)
 		}
 	}

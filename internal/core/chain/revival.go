@@ -31,8 +31,8 @@ func (l *Ledger) Revivals(n *Node) (owed []Revival) {
 		if ended := l.Cancelled(&c) || l.leftOut(n, &c); !ended || !n.means(i) {
 			continue
 		}
-		for c = Revive(c); l.Cancelled(&c); {
-			c = Revive(c)
+		for c = Revive(c, &n.Header); l.Cancelled(&c); {
+			c = Revive(c, &n.Header)
 		}
 		if !l.indexed(c.ID()) {
 			owed = append(owed, Revival{c, n.Votes})
@@ -46,11 +46,23 @@ func (l *Ledger) leftOut(n *Node, c *roster.Change) bool {
 	return n.Void && !c.OnlyRemoves() && l.indexed(n.Hash) && l.Fate(c.ID(), c.Base, l.head.Hash) == Absent
 }
 
-// Revive returns a change under its next id. It keeps its stamp, so it is still concurrent with all that it had not seen.
-func Revive(c roster.Change) roster.Change {
-	nonce := wire.Digest("revival/1", c.ID())
-	c.Nonce = [8]byte(nonce[:8])
+// Revive returns one of an entry's changes under its next id. It keeps its stamp, so it is still concurrent with all that it had not seen.
+func Revive(c roster.Change, entry *Header) roster.Change {
+	c.Nonce, c.Revives = nextNonce(&c), lineage(&c, entry)
 	return c
+}
+
+func nextNonce(c *roster.Change) [8]byte {
+	nonce := wire.Digest("revival/1", c.ID())
+	return [8]byte(nonce[:8])
+}
+
+// lineage returns the Revives of what is owed in place of an entry's change. It goes by that entry's format, so that a switch changes no id.
+func lineage(c *roster.Change, entry *Header) []wire.Hash {
+	if entry.Format < ApprovalFormat || c.Seen == 0 {
+		return nil
+	}
+	return append(slices.Clip(c.Revives), c.ID())
 }
 
 // means reports whether an entry's voters signed for one of its changes to take effect, and not to be rid of it.

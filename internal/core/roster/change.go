@@ -75,6 +75,10 @@ type Change struct {
 	Seats int `cbor:"70,keyasint,omitempty" json:",omitempty"`
 	// Close ends the power to remove devices of every former quorum that had been replaced by Base.
 	Close bool `cbor:"80,keyasint,omitempty" json:",omitempty"`
+	// Revives holds the ids that this change, or one of which it is the rest, had before. Whatever Follows one of those follows this one too.
+	Revives []wire.Hash `cbor:"110,keyasint,omitempty" json:",omitempty"`
+	// FirstLogged is where the log first accepted one of those, or 0. Whatever was made from then on follows this one.
+	FirstLogged uint64 `cbor:"111,keyasint,omitempty" json:",omitempty"`
 }
 
 // IsCancellation reports whether the change cancels another, and does nothing else.

@@ -106,6 +106,7 @@ func (d *draft) merge(c *Change) *Change {
 	m.authority(&rest)
 	if precedent.items() > 0 {
 		precedent.Nonce, precedent.Follows = UndoNonce(written.ID()), c.Follows
+		precedent.Revives, precedent.FirstLogged = c.Revives, c.FirstLogged
 		d.remember(precedent)
 	}
 	return &rest
@@ -119,14 +120,22 @@ func (m *merge) findRivals(c *Change) {
 	}
 	unseen, held := s.Revision-min(c.Seen-1, s.Revision), uint64(len(s.Precedents))
 	m.rivals, m.forgotten = s.Precedents[held-min(unseen, held):], unseen > held
-	if followed := nonces(c.Follows); len(followed) > 0 {
-		m.rivals = slices.Clone(m.rivals)
-		for i, p := range m.rivals {
-			if followed[p.Nonce] {
-				m.rivals[i] = &Change{}
-			}
+	followed := nonces(c.Follows)
+	m.rivals = slices.Clone(m.rivals)
+	for i, p := range m.rivals {
+		if m.among(p, followed) || p.FirstLogged > 0 && p.FirstLogged <= c.Base {
+			m.rivals[i] = &Change{}
 		}
 	}
+}
+
+// among reports whether a precedent has one of some nonces, under any of its change's ids.
+func (m *merge) among(p *Change, nonces map[[8]byte]bool) bool {
+	if nonces[p.Nonce] {
+		return true
+	}
+	const hashing = 64 // an id costs as much as that many comparisons
+	return len(nonces) > 0 && !m.work.spend(hashing*len(p.Revives)) && slices.ContainsFunc(p.Revives, func(id wire.Hash) bool { return nonces[UndoNonce(id)] })
 }
 
 // nonces returns the nonces that the precedents of some changes have.
@@ -167,7 +176,7 @@ func (e *MemberEdit) items() int {
 
 // items measures a precedent.
 func (c *Change) items() int {
-	n := len(c.Follows) + len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
+	n := len(c.Follows) + len(c.Revives) + len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
 	for i := range c.Edit {
 		n += c.Edit[i].items()
 	}
@@ -282,7 +291,7 @@ func strictest[T comparable](m *merge, own T, order func(T, T) int, of func(*Cha
 	followed := map[[8]byte]bool{}
 	for _, p := range slices.Backward(m.rivals) {
 		if rival := of(p); rival != unset {
-			if revision >= replaced && !followed[p.Nonce] && order(rival, value) < 0 {
+			if revision >= replaced && !m.among(p, followed) && order(rival, value) < 0 {
 				value, lost = rival, own
 			}
 			replaced = max(replaced, p.Seen)

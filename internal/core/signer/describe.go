@@ -125,6 +125,9 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 	for _, id := range c.Follows {
 		d.say("override change %s where the two differ", id.Short())
 	}
+	if len(c.Revives) > 0 {
+		d.say("make up for change %s, which was saved earlier", c.Revives[0].Short())
+	}
 	if c.Cancels != (wire.Hash{}) {
 		d.say("cancel change %s, which its signers withdrew", c.Cancels.Short())
 	}

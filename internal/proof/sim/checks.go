@@ -332,7 +332,7 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 		kept := slices.ContainsFunc(o.w.members(), func(n *node) bool { return slices.Contains(n.entries, e) })
 		for i, id := range e.IDs {
 			c := &e.Changes[i]
-			done := o.logged(id) || o.void(e) && o.logged(new(chain.Revive(*c)).ID())
+			done := o.logged(id) || o.void(e) && o.logged(new(chain.Revive(*c, &e.Header)).ID())
 			if c.OnlyRemoves() {
 				done = safety.Removed(o.head().roster, c.Remove...)
 			}

@@ -370,7 +370,7 @@ func (o *oracle) disowned(l *chain.Ledger, c *roster.Change) bool {
 	id := c.ID()
 	holders := filter(o.order, func(e *entry) bool { return slices.Contains(e.IDs, id) })
 	revives := func(e *entry) bool { // it stands for a change that a quorum has signed
-		return len(e.voters) >= e.Needs() && slices.ContainsFunc(e.Changes, func(old roster.Change) bool { return new(chain.Revive(old)).ID() == id })
+		return len(e.voters) >= e.Needs() && slices.ContainsFunc(e.Changes, func(old roster.Change) bool { return new(chain.Revive(old, &e.Header)).ID() == id })
 	}
 	return len(holders) > 0 && !slices.ContainsFunc(o.order, revives) && !slices.ContainsFunc(holders, func(e *entry) bool {
 		backs := func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, id) }
