@@ -50,7 +50,7 @@ type scenario struct {
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
 	LostAdmins, Backups, Reseats, WrongClocks, FalseAlarms bool
-	Rise, Switch                                           bool
+	Rise, Switch, Landing                                  bool
 }
 
 const (
@@ -105,6 +105,9 @@ const Accusing = 2 * Bounded
 // Rising is the first of the seeds whose storms begin with a rise of the quorum past a waiting removal.
 const Rising = 3 * Bounded
 
+// Landing is the first of the seeds that have a debate in place of a storm, and check that what is approved lands.
+const Landing = 4 * Bounded
+
 // Switching is the first of the seeds whose logs begin in format 3, and switch during the storm.
 const Switching = 10 * Bounded
 
@@ -125,6 +128,9 @@ func scenarioFor(seed uint64, rng *rand.Rand) scenario {
 }
 
 func stormFor(seed uint64, rng *rand.Rand) scenario {
+	if seed >= Landing {
+		return drawLanding(rng)
+	}
 	s := drawScenario(rng)
 	if seed < Bounded {
 		return s

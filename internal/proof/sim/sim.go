@@ -70,8 +70,15 @@ const maxSteps = 3_000_000
 // Run plays one seed. If trace is not nil it gets an account of the run.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
+	return w.run(scenarioFor(seed, w.rng))
+}
+
+func (w *world) run(s scenario) Result {
 	return w.play(func() {
-		w.populate(scenarioFor(seed, w.rng))
+		if w.populate(s); s.Landing {
+			w.debate()
+			return
+		}
 		w.storm()
 		w.calm()
 	})

@@ -68,6 +68,9 @@ func TestSeeds(t *testing.T) {
 					run(Accusing + seed)
 					run(Rising + seed)
 				}
+				if seed%4 == 1 && seed < Bounded && *format == 0 {
+					run(Landing + seed)
+				}
 				if seed%20 == 10 && seed < Bounded && *format == 0 {
 					run(Switching + seed)
 					run(Unswitched + seed)
@@ -83,7 +86,7 @@ func TestSeeds(t *testing.T) {
 	if t.Failed() {
 		t.Log("for a trace: go test ./internal/proof/sim -run TestReplay -v -seed SEED")
 	}
-	if t.Failed() || to-from < 2000 || *only != "" {
+	if t.Failed() || to-from < 2000 || *only != "" || from%Switching >= Landing {
 		return
 	}
 	// A batch in which these never happen has checked little.
@@ -139,11 +142,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // runIn is Run with the log beginning in a format, unless the seed gives one.
 func runIn(format, seed uint64) Result {
 	w := newWorld(seed, nil)
-	return w.play(func() {
-		s := scenarioFor(seed, w.rng)
-		s.Format = cmp.Or(s.Format, format)
-		w.populate(s)
-		w.storm()
-		w.calm()
-	})
+	s := scenarioFor(seed, w.rng)
+	s.Format = cmp.Or(s.Format, format)
+	return w.run(s)
 }
