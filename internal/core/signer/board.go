@@ -98,13 +98,28 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 		return keys
 	}
 	for _, other := range b.Nodes {
-		if safety.Above(other.Header.Slot, h.ParentSlot) && safety.Above(h.Slot, other.Header.Slot) &&
-			!other.Header.Reseat && !slices.Contains(h.Lists, other.Hash) {
+		if between := safety.Above(other.Header.Slot, h.ParentSlot) && safety.Above(h.Slot, other.Header.Slot); between && b.shutsOut(h, other) {
 			keys = lists.Without(keys, safety.Voters(other))
 		}
 	}
 	b.signers[n] = slices.Clip(keys)
 	return b.signers[n]
+}
+
+// shutsOut reports whether the voters of an entry that an opener supersedes may not sign the opener (A3, A4).
+func (b *board) shutsOut(opener *chain.Header, n *chain.Node) bool {
+	if !slices.Contains(opener.Lists, n.Hash) {
+		return !n.Header.Reseat
+	}
+	return b.hasApprovals() && slices.ContainsFunc(opener.Drops, func(id wire.Hash) bool { return b.undeniableIn(n, id, opener.Admins) })
+}
+
+// undeniableIn reports whether an entry holds a change that some admins' denials say nothing about, because other admins judged it (A4).
+func (b *board) undeniableIn(n *chain.Node, id wire.Hash, admins chain.Ref) bool {
+	if n.Header.Admins == admins || n.Header.Reseat || b.Void(&n.Header) {
+		return false
+	}
+	return slices.Contains(n.IDs, id) && !b.held[id].removal && !b.Disowned(id)
 }
 
 // behind returns the entries of an admin's own queue to which it may go back (A1).

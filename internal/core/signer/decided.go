@@ -51,12 +51,13 @@ type drive struct {
 
 // drive returns nil if no decided change waits, or if the queue is to take its course.
 func (o *outlook) drive(opt Options) *drive {
-	if unusual := opt.Again || o.Frozen || o.rules.Behind(); unusual || !o.hasApprovals() || len(o.toRecall()) > 0 {
+	if opt.Again || !o.hasApprovals() || o.interrupted() {
 		return nil
 	}
 	due := o.due(o.Base())
 	d := &drive{outlook: o, decided: lists.Filter(due, o.unasked)}
-	if !slices.ContainsFunc(d.decided, o.settled) { // a seating alone can share the next change's entry
+	seatsOnly := !slices.ContainsFunc(d.decided, o.settled)
+	if len(d.decided) == 0 || seatsOnly && len(o.obstacles()) == 0 { // such a seating can share the next change's entry
 		return nil
 	}
 	d.clear = o.outlookOver(func(n *chain.Node) bool { return len(o.undecidedIn(n)) == 0 })
@@ -73,6 +74,9 @@ func (o *outlook) drive(opt Options) *drive {
 	}
 	return d
 }
+
+// interrupted reports whether a thaw, the device's catching up or a recall must come before any ordinary vote.
+func (s *Session) interrupted() bool { return s.Frozen || s.rules.Behind() || len(s.toRecall()) > 0 }
 
 // patient reports whether to wait for the undecided changes in the way. They may only be slow, and passing
 // them costs them their votes. So they are left be until an admin presses on, or rejects one.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -158,5 +159,49 @@ func TestTheAdviceNamesTheDeniersWhoAreMissing(t *testing.T) {
 	const missing = "1 of admin6, admin7, admin8, admin9 must"
 	if item.Next != "qmesh approve "+dull || item.Or != "qmesh reject "+dull || !strings.Contains(strings.Join(item.Notes, " "), missing) {
 		t.Errorf("the advice is %+v", item)
+	}
+}
+
+// Admins 1 to 5 have saved a removal at a dark site. At head office only admin1's vote shows.
+func TestAReplacementLandsOnceItsApproversDecideTheRemovalAheadOfIt(t *testing.T) {
+	for _, wanted := range []bool{true, false} {
+		w := withApprovals(t, 9, 0)
+		clinic, five := w.mesh.Clone(), []int{6, 7, 8, 9, 1}
+		removal := w.propose(1, clinic, w.remove(texted))
+		w.approve(clinic, removal, 2, 3, 4, 5)
+		id := w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(5).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin10")}})
+		w.approve(w.mesh, id, five...)
+		if item := w.item(id); item.Next != "qmesh approve "+removal || item.Or != "qmesh reject "+removal {
+			t.Fatalf("the advice is %+v", item)
+		}
+		for _, admin := range five {
+			w.decide(admin, removal, wanted)
+		}
+		for _, admin := range five {
+			w.decide(admin, id, true)
+		}
+		if w.mesh.Roster().Authority().IsAdmin(w.key(5).Public()) {
+			t.Fatalf("the admin has not retired\n%s", w)
+		}
+		if barred, err := w.read(w.mesh, w.text(clinic)); !barred {
+			t.Errorf("the clinic's text cuts nothing off: %v", err)
+		}
+	}
+}
+
+// Admin2 wants the undecided change, and used to put it back beside the seating in term after term.
+func TestASeatingGoesAheadOfAnUndecidedChange(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin10")}}, 1, 2, 3, 4, 5)
+	seating := signer.Survey(w.mesh).Waiting[0]
+	if !seating.Seating || !strings.HasPrefix(seating.Notes[0], "It finishes a change of admins") {
+		t.Errorf("it is shown as %+v", seating)
+	}
+	w.propose(2, w.mesh, w.add("dull"))
+	for _, admin := range []int{1, 3, 4, 5, 2} {
+		w.decide(admin, seating.ID, true)
+	}
+	if !w.mesh.Roster().Authority().IsAdmin(w.key(10).Public()) {
+		t.Errorf("the successor is not seated\n%s", w)
 	}
 }

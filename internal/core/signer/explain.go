@@ -55,7 +55,7 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	if t, decided := b.Ledger.Tally(item.id); decided || len(t.Approvals) > 0 && len(t.Approvals) >= len(item.Signed) {
 		item.Signed, signers = adminNames(b.Head.Roster.Authority(), t.Admins()), lists.Without(signers, t.Admins())
 	}
-	if item.placed && item.Decided {
+	if item.placed && item.Decided || item.Seating {
 		signers = nil
 	}
 	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
@@ -81,6 +81,7 @@ func (b *board) explainPlace(item *Item, best *chain.Node, holders []*chain.Node
 	}
 	switch {
 	case b.unasked(name(&c, c.ID())):
+		item.Seating = c.Seat
 		b.explainDecided(item, best)
 	case len(holders) == 0:
 		item.say("No entry holds it yet.")

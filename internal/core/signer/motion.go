@@ -89,6 +89,9 @@ func (s *Session) suspicion() safety.Suspicion {
 }
 
 func (s *Session) moveOnce(base *chain.Node, o Options, r *Result) (more bool, err error) {
+	if err := s.outnumbered(base); err != nil {
+		return false, err
+	}
 	if r.Proposed = true; o.FollowOnly || s.moved {
 		return false, nil
 	}

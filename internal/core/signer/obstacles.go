@@ -64,11 +64,15 @@ func (b *board) approvers(c *named) []wire.Key {
 // explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.
 func (b *board) explainDecided(item *Item, best *chain.Node) {
 	a, obstacles := b.Head.Roster.Authority(), b.inTheWayOf(best)
+	standing := "It is approved"
+	if item.Seating {
+		standing = "It finishes a change of admins that a quorum has approved"
+	}
 	if len(obstacles) == 0 {
-		item.say("It is approved, and needs only votes for its place in the log. Any admin's next command or agent casts one.")
+		item.say("%s, and needs only votes for its place in the log. Any admin's next command or agent casts one.", standing)
 		return
 	}
-	item.say("It is approved.")
+	item.say("%s.", standing)
 	var ids []string
 	for _, proposals := range obstacles[:min(len(obstacles), shownObstacles)] {
 		o := b.obstacle(proposals, best)
@@ -94,7 +98,10 @@ func (b *board) obstacle(proposals []*held, n *chain.Node) Obstacle {
 		ID: first.public.Short(), Summary: Summary(b.Tip.Roster, first.Change), Backers: adminNames(a, backers),
 		Lacks: max(a.K-len(approvers), 1), Others: adminNames(a, lists.Without(safety.AdminKeys(a), approvers)),
 	}
-	if len(deniers) >= denials(a) && !b.needed(first) {
+	undeniable := func(holder *chain.Node) bool {
+		return safety.Above(holder.Header.Slot, b.Base().Header.Slot) && b.undeniableIn(holder, first.id, b.Base().AdminsEntry())
+	}
+	if len(deniers) >= denials(a) && !b.needed(first) && !slices.ContainsFunc(first.holders, undeniable) {
 		o.Denials, o.Deniers = denials(a), adminNames(a, deniers)
 		o.Denied = adminNames(a, b.haveDenied(deniers, proposals, n))
 	}

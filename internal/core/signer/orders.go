@@ -28,6 +28,9 @@ func (s *Session) Reject(item Item) {
 			changes = append(changes, *h.Change)
 		}
 	}
+	if item.Reseat {
+		s.rejected = append(s.rejected, item.id)
+	}
 	s.rules.Reject(item.id, changes...)
 	s.look()
 }

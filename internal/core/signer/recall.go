@@ -1,9 +1,11 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer/safety"
 )
@@ -51,12 +53,52 @@ func (s *Session) toRecall() []*chain.Node {
 			return false
 		}
 		unwanted := s.KeepsVouchers(n.Roster) || slices.ContainsFunc(s.publicIDs(n), s.Record.Rejects)
-		inTheWay := !s.Droppable(n.Judges(), n.Hash) || slices.ContainsFunc(n.IDs, s.TurnedDown) // its voters are bound until it is denied
-		return s.recalled(n) || s.Record.Voted(n.Hash) || unwanted && inTheWay
+		// Its voters are bound until it is denied, and an admin who rejects it may run no further command.
+		rejecting := len(lists.Among(s.publicIDs(n), s.rejected)) > 0
+		begins := s.Record.Voted(n.Hash) || unwanted && s.mustBeRecalled(n)
+		return begins || rejecting || s.recalled(n)
 	})
 }
 
-// recalled reports whether some admin has begun to call a motion off.
+// mustBeRecalled reports whether the log cannot simply go on without a motion.
+func (b *board) mustBeRecalled(motion *chain.Node) bool {
+	return !b.Droppable(motion.Judges(), motion.Hash) || slices.ContainsFunc(motion.IDs, b.TurnedDown)
+}
+
+// recalled reports whether some admin has begun to call a motion off, so that every tool joins in.
+// The denials of a few who have rejected the motion speak only for them.
 func (b *board) recalled(motion *chain.Node) bool {
-	return slices.ContainsFunc(b.Motions(), func(n *chain.Node) bool { return n.Header.Recall && safety.Above(n.Header.Slot, motion.Header.Slot) })
+	return slices.ContainsFunc(b.Motions(), func(n *chain.Node) bool {
+		if !n.Header.Recall || !safety.Above(n.Header.Slot, motion.Header.Slot) {
+			return false
+		}
+		bystanders := lists.Without(b.rejectersOfReseat(motion), safety.Voters(motion))
+		return b.mustBeRecalled(motion) || len(lists.Without(safety.Voters(n), bystanders)) > 0
+	})
+}
+
+// rejectersOfReseat returns the admins whose last word is against a reseat in a motion.
+func (b *board) rejectersOfReseat(motion *chain.Node) (admins []wire.Key) {
+	for _, id := range motion.IDs {
+		if h := b.held[id]; h.reseat() {
+			admins = append(admins, b.Rejecters(h.Change, id)...)
+		}
+	}
+	return admins
+}
+
+// outnumbered refuses a new motion after base if too few admins are left to agree to any reseat that the owner wants.
+// The motion would bind its voters until those who have rejected the reseat had denied it again.
+func (s *Session) outnumbered(base *chain.Node) error {
+	a := base.Roster.Authority()
+	var against []wire.Key
+	for _, c := range lists.Filter(s.approvals, func(c *named) bool { return s.rules.Reseats(c.id) }) {
+		if against = lists.Filter(s.Rejecters(c.Change, c.id), a.IsAdmin); len(a.Admins)-len(against) >= a.ReseatK() {
+			return nil
+		}
+	}
+	if against == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %d admins must agree to a reseat, and %s rejected this one", ErrReseat, a.ReseatK(), list(adminNames(a, against)))
 }

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"qmesh/internal/core/signer"
@@ -50,11 +51,36 @@ func TestAReseatThatWasTurnedDownCanBeProposedAgain(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it passes while the bug shows. Only the last to reject it has denied the motion.
-func TestKnownThoseWhoAgreedToARejectedReseatWaitForItsFirstRejecters(t *testing.T) {
-	w, id := turnedDown(t)
-	w.reject(id, 1)
-	if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrReseat) {
-		t.Errorf("the bug is gone: %v", held)
+func TestThoseWhoAgreedToARejectedReseatWaitForNoRejecter(t *testing.T) {
+	for _, agents := range [][]int{nil, {1, 2, 3}} {
+		w := newWorld(t, 9, 0)
+		id := w.reseat(1)
+		w.approve(w.mesh, id, 2, 3)
+		for admin := 5; admin <= 9; admin++ {
+			w.reject(id, admin)
+			w.agents(agents...)
+		}
+		w.approve(w.mesh, w.propose(1, w.mesh, w.add("d")), 2, 3, 4, 9)
+		w.expect("d")
 	}
+}
+
+func TestTwoRejectionsCallNoReseatOff(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	id := w.reseat(1)
+	w.reject(id, 8, 9)
+	w.agents(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	w.approve(w.mesh, id, 2, 3, 4, 5, 6, 7, 1, 2, 3, 4)
+	w.expectReseated(true)
+}
+
+func TestAReseatGoesOnOnceARejecterRelents(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	id := w.reseat(1)
+	w.reject(id, 7, 8, 9)
+	if held := w.tryApprove(2, w.mesh, id); !errors.Is(held, signer.ErrReseat) || !strings.Contains(held.Error(), "admin7, admin8, admin9 rejected") {
+		t.Errorf("an approver is told: %v", held)
+	}
+	w.approve(w.mesh, id, 7, 1, 2, 3, 4, 5, 6, 7, 1, 2, 3)
+	w.expectReseated(true)
 }

@@ -47,6 +47,8 @@ type Item struct {
 	Needs  int      `json:"needs"`
 	// Decided means that a quorum has approved it, so that every admin's tool votes for it.
 	Decided bool `json:"decided,omitempty"`
+	// Seating means that it only finishes a change of admins, and so takes votes and no approvals.
+	Seating bool `json:"seating,omitempty"`
 	// Voted names the admins whose votes count on its likeliest entry.
 	Voted []string `json:"voted,omitempty"`
 	// WaitsFor holds the undecided changes that hold up a decided one.

@@ -16,6 +16,7 @@ type request struct {
 	fresh    []wire.Hash // made in this sitting
 	approved []wire.Hash // approved for the first time, the fresh ones among them, by the ids that admins know
 	repeated []wire.Hash // approved again, likewise
+	rejected []wire.Hash // the reseats that the owner has rejected
 	// decides means that the owner has approved a removal, or a change that was not decided.
 	decides bool
 }

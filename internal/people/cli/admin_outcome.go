@@ -82,7 +82,7 @@ func (s *sitting) advise(item signer.Item) {
 	switch {
 	case item.Or != "":
 		s.notef("Next, the admins agree on '%s' or '%s'.", item.Next, item.Or)
-	case item.NeedsOnlyVotes():
+	case item.NeedsOnlyVotes() || item.Seating:
 		s.notef("Next, each admin runs '%s', until it is saved.", item.Next)
 	case item.Next != "":
 		s.notef("Next, each other admin runs '%s'.", item.Next)
@@ -137,6 +137,9 @@ func signatures(item signer.Item) string {
 			return fmt.Sprintf("0 of %d", needs)
 		}
 		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
+	}
+	if item.Seating {
+		return fmt.Sprintf("needs no approval; its entry has %d of %d votes", len(item.Voted), item.Needs)
 	}
 	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
 	if item.NeedsOnlyVotes() && !item.Ordered() {
