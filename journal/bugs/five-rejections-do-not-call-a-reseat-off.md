@@ -12,10 +12,12 @@ The approval of that change by any of the three proposed the reseat again, unann
 - Any entry of a reseat kept its change in `pending`.
 
 **Fix.** Once a quorum has turned a reseat down, its last rejecter begins the recall, which the others join with their next command. Approvals of it lapse, and it leaves `pending` with the next entry. Until then it shows as called off: hiding it sooner failed the test that expects those words.
-Only the tools change. One rejection still begins no recall, or one admin could spoil every round.
+Only the tools change.
 
-**Left open.** Those who agreed are free only when five have denied the motion, so the earlier rejecters must each run one more command, such as the approval of the next change: `TestKnownThoseWhoAgreedToARejectedReseatWaitForItsFirstRejecters`.
+**Second fix.** Those who agreed are free only when five have denied the motion, so the first four rejecters each had to run one more command. Now `reject` itself denies the motion.
+That had been ruled out because every tool joins a recall, so one admin could have spoilt every round. The missing rule was that a recall which only rejecters have signed speaks only for them.
+Agents would then have moved again after the third rejection, with a motion that those three had not denied. So no tool moves while too few admins are left to agree.
 
-**Cost.** None.
+**Cost.** If three reject a reseat and one of them relents, the round starts again.
 
-**Test.** `TestFiveRejectionsFreeThoseWhoAgreedToAReseat` in `internal/core/signer`. `TestAReseatThatWasTurnedDownCanBeProposedAgain` guards the way back, and passed before too.
+**Test.** `TestThoseWhoAgreedToARejectedReseatWaitForNoRejecter` and `TestFiveRejectionsFreeThoseWhoAgreedToAReseat` in `internal/core/signer`. `TestAReseatThatWasTurnedDownCanBeProposedAgain` guards the way back, and passed before too.

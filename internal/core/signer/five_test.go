@@ -216,9 +216,8 @@ func (w *world) decideObstacles(rng *rand.Rand, five []int, verdicts map[string]
 	}
 }
 
-// This is expected to fail, and so passes only while the fault shows. Its signers cannot know that it is
-// saved, and if they waited for denials, a false alarm could stop the log for good.
-func TestARejectedRemovalThatWasSavedIsStillLoggedLate(t *testing.T) {
+// Its signers cannot know that it is saved, and if they waited for denials, a false alarm could stop the log for good.
+func TestARejectedRemovalThatWasSavedHoldsNothingUpAndIsLogged(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	removal := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
 	site := w.mesh.Clone()
@@ -229,7 +228,7 @@ func TestARejectedRemovalThatWasSavedIsStillLoggedLate(t *testing.T) {
 		w.decide(admin, later, true)
 	}
 	if !w.has("later") {
-		t.Fatal("the later change now waits: take this out of the known issues")
+		t.Fatal("the later change waits")
 	}
 	w.sync(site)
 	w.routine(6, 7, 8, 9, 1)

@@ -14,22 +14,6 @@ import (
 
 // These are expected to fail, and so pass only while their faults show.
 
-func TestAReseatPastAWithdrawnRemovalStillTakesTheOwnersWord(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	alarm := w.propose(1, w.mesh, w.remove(laptop))
-	w.approve(w.mesh, alarm, 2, 3)
-	w.reject(alarm, 1, 2, 3)
-	w.stalled = true
-	keys := []wire.Key{w.org.Key("clinic-2-gateway")}
-	_, _ = w.tryPropose(1, w.mesh, signer.Proposal{Change: w.begin(1, w.mesh).Reseating(keys), Reseat: true})
-	if w.routine(1, 2, 3, 4, 5, 6, 7, 8, 9); slices.Equal(w.mesh.Roster().Authority().Vouchers, keys) {
-		t.Fatal("the reseat now lands: take this out of the known issues")
-	}
-	if err := w.tryApprove(4, w.mesh, ""); !errors.Is(err, signer.ErrTrustsDenials) {
-		t.Fatalf("it is held up by something else: %v", err)
-	}
-}
-
 func TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList(t *testing.T) {
 	w := newWorldIn(t, 3, 9, 0)
 	_, clinic := w.mixedList()

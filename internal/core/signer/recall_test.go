@@ -2,9 +2,11 @@ package signer_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer"
 )
 
@@ -83,4 +85,21 @@ func TestAReseatGoesOnOnceARejecterRelents(t *testing.T) {
 	}
 	w.approve(w.mesh, id, 7, 1, 2, 3, 4, 5, 6, 7, 1, 2, 3)
 	w.expectReseated(true)
+}
+
+// Two liars could have saved the removal, and had it sealed.
+func TestAReseatPastAWithdrawnRemovalTakesTheOwnersWord(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	alarm := w.propose(1, w.mesh, w.remove(laptop))
+	w.approve(w.mesh, alarm, 2, 3)
+	w.reject(alarm, 1, 2, 3)
+	w.stalled = true
+	keys := []wire.Key{w.org.Key("clinic-2-gateway")}
+	_, _ = w.tryPropose(1, w.mesh, signer.Proposal{Change: w.begin(1, w.mesh).Reseating(keys), Reseat: true})
+	if w.routine(1, 2, 3, 4, 5, 6, 7, 8, 9); slices.Equal(w.mesh.Roster().Authority().Vouchers, keys) {
+		t.Fatal("the reseat lands on trust, unasked")
+	}
+	if err := w.tryApprove(4, w.mesh, ""); !errors.Is(err, signer.ErrTrustsDenials) {
+		t.Fatalf("it is held up by something else: %v", err)
+	}
 }

@@ -78,7 +78,8 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 		want(s.successor(c), false)
 	}
 	for _, h := range s.order {
-		if s.Decided(h.id) || h.removal && s.settled(h.named) && s.backed(h) {
+		signable := h.removal || s.absent(h, after) // any other may have landed before the history in hand begins
+		if ordered := h.removal && s.settled(h.named) && s.backed(h); ordered || s.Decided(h.id) && signable {
 			want(s.successor(h.named), false)
 		}
 	}

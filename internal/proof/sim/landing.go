@@ -18,7 +18,7 @@ import (
 const Lands Promise = "lands"
 
 // mostCommands is how many commands each of them may have to run, for as long as the admins stay the same.
-const mostCommands = 3
+const mostCommands = 4
 
 // drawLanding returns a scenario in which only the admins and partitions make trouble.
 func drawLanding(rng *rand.Rand) scenario {

@@ -139,6 +139,18 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestSeedsThatOnceStalled(t *testing.T) {
+	for seed, cause := range map[uint64]string{
+		90008201:       "a decided change may have landed in history that was lost",
+		Landing + 96:   "earlier admins judged the change in the way",
+		Landing + 1047: "two admins wanted different changes beside a seating",
+	} {
+		if r := Run(seed, nil); r.Failure != nil {
+			t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
+		}
+	}
+}
+
 // runIn is Run with the log beginning in a format, unless the seed gives one.
 func runIn(format, seed uint64) Result {
 	w := newWorld(seed, nil)
