@@ -62,6 +62,7 @@ func (d *Daemon) apply(now clock.Time) {
 	if effects.View != nil {
 		d.restamp(effects.View)
 	}
+	d.guardBars()
 	if d.mesh != nil {
 		d.transmit(&effects)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -26,6 +27,9 @@ const notOnDisk = "not on this device's disk yet, so a power cut would undo it"
 type unsavedBars struct {
 	mu   sync.Mutex
 	keys map[wire.Key]unsavedBar
+	// recent holds the bars since the oldest that the database has yet to sync. The bars' file is a ring, and has room for the first store.KeptBars.
+	recent     []wire.Key
+	overflowed bool
 }
 
 type unsavedBar struct {
@@ -33,7 +37,8 @@ type unsavedBar struct {
 	saved   chan struct{}
 }
 
-func (u *unsavedBars) add(key wire.Key) {
+// add reports whether the bars' file has room for the key.
+func (u *unsavedBars) add(key wire.Key) (fits bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.keys == nil {
@@ -41,6 +46,28 @@ func (u *unsavedBars) add(key wire.Key) {
 	}
 	if _, waits := u.keys[key]; !waits {
 		u.keys[key] = unsavedBar{time.Now().Add(barPatience), make(chan struct{})}
+	}
+	u.recent = append(u.recent, key)
+	u.overflowed = u.overflowed || len(u.recent) > store.KeptBars
+	return len(u.recent) <= store.KeptBars
+}
+
+// overflow reports whether some bar has no place but the database.
+func (u *unsavedBars) overflow() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.overflowed
+}
+
+// stored takes in a view that the database has synced.
+func (u *unsavedBars) stored(v *view.View) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for len(u.recent) > 0 && v.IsBarred(u.recent[0]) {
+		u.recent = u.recent[1:]
+	}
+	if len(u.recent) == 0 {
+		u.recent, u.overflowed = nil, false
 	}
 }
 
@@ -97,8 +124,19 @@ func unsavedWarning(r *roster.Roster, late []wire.Key) string {
 
 // noteBar starts a bar on its way to the disk. It comes before any view shows the bar, and never waits.
 func (d *Daemon) noteBar(key wire.Key) {
-	d.unsaved.add(key)
-	d.bars.Add(key)
+	if d.unsaved.add(key) {
+		d.bars.Add(key)
+	}
+}
+
+// guardBars follows each of the replica's steps. No restart may trust a database that has refused bars for which the bars' file had no room. It needs mu.
+func (d *Daemon) guardBars() {
+	switch {
+	case d.disk.synced == d.disk.written:
+		d.unsaved.stored(d.disk.stamped)
+	case d.unsaved.overflow():
+		d.db.Disown()
+	}
 }
 
 // barsWritten follows each attempt to sync the bars' file. A file system that never writes in place refuses

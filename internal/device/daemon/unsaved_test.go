@@ -57,3 +57,29 @@ func TestADeviceThatCouldKeepABarNowhereRestartsWithNoTunnels(t *testing.T) {
 		t.Error("it has forgotten the bar, and trusts its disk")
 	}
 }
+
+func TestADeviceThatCouldKeepOnlySomeBarsRestartsWithNoTunnels(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	m.org.Fill(5, 1)
+	dir := m.install("clinic-1-device-1")
+	m.must(m.stop(m.start(dir)))
+	before, keys := m.database(dir), make([]wire.Key, store.KeptBars+1)
+	for i := range keys {
+		keys[i] = wire.Key{byte(i >> 8), byte(i), 1}
+	}
+	d, err := open(Config{Dir: dir}, diskPatience)
+	m.must(errors.Join(err, d.flush(t.Context())))
+	m.spoilHead(dir)
+	_, _ = d.Export(t.Context(), api.Signing) // which meets the damage
+	if _, err := d.Import(t.Context(), m.org.Removal(keys, m.org.Admins...).Encode()); !errors.Is(err, api.ErrUnsaved) {
+		t.Fatalf("the order gave %v", err)
+	}
+	_ = d.Close()
+	if late := d.unsaved.all(); len(late) != 1 {
+		t.Errorf("%d bars count as unsaved, and the disk lacks one", len(late))
+	}
+	if m.overwrite(dir, before); !m.start(dir).View().Restored {
+		t.Error("it has forgotten a bar, and trusts its disk")
+	}
+}
