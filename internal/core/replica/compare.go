@@ -32,6 +32,8 @@ type comparison struct {
 	settled settlement
 	// summarised means that the peer has sent a summary over this link.
 	summarised bool
+	// askedFor is the last list of keys that the peer was asked for.
+	askedFor wire.Hash
 }
 
 // A settlement records that two digests were found to differ, and summaries were
@@ -120,7 +122,10 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		r.bill(from, costOfAnswer)
 	}
 	for _, b := range r.urgentBeyond(s.Items, logged) {
-		r.serve(from, Frame(KindUrgent, b.EncodeUrgent()), false)
+		if !s.Reply { // it only announces something, and will ask for any list that it lacks
+			b = abridge(b)
+		}
+		r.serve(from, Frame(KindUrgent, abridgeFor(b, s.Items).EncodeUrgent()), false)
 	}
 	return nil
 }

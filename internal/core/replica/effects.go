@@ -18,6 +18,7 @@ type Effects struct {
 	View *view.View
 	// Judge comes with View once the log is held, for a Lane to judge orders by.
 	Judge *chain.Judge
+	lists keyLists
 	// Urgent holds new removal orders and proofs, to be spread to every member
 	// by the fastest means, without waiting for the disk.
 	Urgent []Urgent

@@ -28,6 +28,10 @@ func proofItem(p chain.Proof) item   { return itemOf('p', p.Admin, wire.Hash{}) 
 // decidersItem stands for a certificate that names those who decided its removal. A peer may hold only one that votes made.
 func decidersItem(c chain.RemovalCertificate) item { return itemOf('d', c.Keys()[0], wire.Hash{}) }
 
+// listItem stands for a long list of keys, and massItem for the bars on all the keys of a long certificate.
+func listItem(list wire.Hash) item  { return itemOf('l', list, wire.Hash{}) }
+func massItem(keys []wire.Key) item { return itemOf('m', listID(keys), wire.Hash{}) }
+
 func voteItem(v chain.Vote) item {
 	return signatureItem('v', v.Entry, v.Admin, chain.Signature{Heard: v.Heard}.Version())
 }
@@ -54,8 +58,11 @@ type holdings struct {
 	quorate     []bool
 	// tallies holds the items of each of pending.Tallies.
 	tallies [][]item
-	items   []item
-	digest  digest
+	// lists holds the long lists that the orders name, and masses the keys of each long certificate.
+	lists  map[wire.Hash][]wire.Key
+	masses map[item][]wire.Key
+	items  []item
+	digest digest
 }
 
 type orderItems struct {
@@ -90,8 +97,11 @@ func (r *Replica) holdings() *holdings {
 	for _, p := range h.pending.Proofs {
 		h.items = append(h.items, proofItem(p))
 	}
+	h.nameLists()
 	for _, key := range r.ledger.Unlogged() {
-		h.items = append(h.items, barItem(key))
+		if !h.inMass(key, func(item) bool { return true }) {
+			h.items = append(h.items, barItem(key))
+		}
 	}
 	for _, c := range lists.Filter(h.pending.Removals, chain.RemovalCertificate.Deciding) {
 		h.items = append(h.items, decidersItem(c))
@@ -106,6 +116,39 @@ func (r *Replica) holdings() *holdings {
 	}{r.ledger.Head().Hash, h.items})
 	h.digest = digest(sum[:])
 	return h
+}
+
+// nameLists gives a long certificate one item, so that a summary stays small however many keys it removes.
+func (h *holdings) nameLists() {
+	if !anyOrder(h.pending, isLong) {
+		return
+	}
+	h.lists, h.masses = map[wire.Hash][]wire.Key{}, map[item][]wire.Key{}
+	for _, o := range lists.Filter(slices.Concat(h.pending.Orders, slices.Concat(h.pending.Removals...)), isLong) {
+		id := listID(o.Keys)
+		h.lists[id], h.items = o.Keys, append(h.items, listItem(id))
+	}
+	for _, c := range h.pending.Removals {
+		if keys := c.Keys(); len(keys) > longList {
+			mass := massItem(keys)
+			h.masses[mass], h.items = keys, append(h.items, mass)
+		}
+	}
+}
+
+// inMass reports whether one of some long certificates removes a key.
+func (h *holdings) inMass(key wire.Key, counts func(item) bool) bool {
+	for mass, keys := range h.masses {
+		if _, found := slices.BinarySearchFunc(keys, key, wire.Key.Compare); found && counts(mass) {
+			return true
+		}
+	}
+	return false
+}
+
+// bars reports whether some items show that their holder has barred a key.
+func (h *holdings) bars(items []item, key wire.Key) bool {
+	return h.inMass(key, func(mass item) bool { return among(items, mass) }) || among(items, barItem(key))
 }
 
 // nameTally names each approval of an undecided change. Once the change is decided, it no longer
@@ -176,11 +219,12 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 // urgentBeyond returns the messages with the orders that bar or suspend a key, and the proofs, that a peer lacks.
 // logged holds the orders in the entries that it lacks.
 func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bundle {
-	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
+	unbarred := func(key wire.Key) bool { return !r.holdings().bars(theirs, key) }
 	b := r.ledger.Against(lists.Filter(r.ledger.Unlogged(), unbarred))
 	for _, o := range lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }) {
 		r.addLogged(&b, o)
 	}
+	b.Removals = lists.Filter(b.Removals, func(c chain.RemovalCertificate) bool { return !among(theirs, massItem(c.Keys())) })
 	lacked := func(o chain.Order) bool { return exceeds(r.nameOrder(o, nil).items, theirs) }
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
 	deciding, err := account.Deciding(r, r.ledger, b.Orders)
@@ -249,7 +293,7 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 // packBeyond packs what a peer lacks: orders and proofs, and then, if entries is
 // true, the entries and votes, parents first, and the approvals.
 func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
-	unbarred := func(key wire.Key) bool { return h.has(barItem(key)) && !among(theirs, barItem(key)) }
+	unbarred := func(key wire.Key) bool { return !h.bars(theirs, key) && h.bars(h.items, key) }
 	for _, c := range h.pending.Removals {
 		if c.Deciding() && !among(theirs, decidersItem(c)) || slices.ContainsFunc(c.Keys(), unbarred) {
 			pack(p, &p.Removals, c)

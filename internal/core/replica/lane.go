@@ -25,6 +25,7 @@ type Lane struct {
 	mu    sync.Mutex
 	view  *view.View // the last that was published
 	judge *chain.Judge
+	lists keyLists
 	// ahead holds the keys that only the lane has barred, and whether their orders were passed on.
 	ahead  map[wire.Key]bool
 	held   recent
@@ -96,7 +97,7 @@ func (l *Lane) Publish(e *Effects) {
 		}
 	}
 	maps.DeleteFunc(l.ahead, func(key wire.Key, _ bool) bool { return e.View.IsBarred(key) })
-	l.judge = e.Judge
+	l.judge, l.lists = e.Judge, e.lists
 	l.show(e.View)
 }
 
@@ -130,6 +131,8 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 		return Bar{}, false
 	}
 	b, more, err := chain.ReadOrders(payload)
+	b, added, lacked := l.knownLists().expand(b)
+	more = more || lacked != nil
 	var asItCame []byte
 	if !more && b.Log == l.scope.Log {
 		asItCame = body
@@ -140,7 +143,7 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(bar.Keys) == 0 {
-		cost := time.Duration(len(body)) * costOfLaneByte
+		cost := time.Duration(len(body)+added*len(wire.Key{})) * costOfLaneByte
 		if err != nil {
 			cost += costOfRefusal
 		}
@@ -150,6 +153,12 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 	closed = err == nil && len(b.Orders)+len(b.Removals) > 0 && !more && b.Spent(l.view.IsBarred)
 	bar.From, bar.At, bar.Done = from, now, closed && arrival == Hot
 	return bar, closed
+}
+
+func (l *Lane) knownLists() keyLists {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lists
 }
 
 func (l *Lane) admits(now clock.Time, from wire.Key) bool {
@@ -179,7 +188,7 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	case body != nil && whole && proof.Locks == nil:
 		bar.Body = body
 	default:
-		bar.Body = Frame(KindUrgent, proof.EncodeUrgent())
+		bar.Body = Frame(KindUrgent, abridge(proof).EncodeUrgent())
 	}
 
 	l.mu.Lock()

@@ -59,7 +59,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	}
 	r.spreadWithdrawals(from, news)
 	for _, b := range r.urgentMessages(news.Urgent, append(r.ledger.Illegible(news.Fresh.Orders), news.Suspending...)) {
-		payload := b.EncodeUrgent()
+		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
 		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
@@ -67,7 +67,13 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 			u.Bars = news.Barred
 		}
 		r.next.Urgent = append(r.next.Urgent, u)
+		if anyOrder(b, isLong) {
+			r.offerOnLinks(u.Body, from)
+		}
 		r.beginQuiet()
+	}
+	if anyOrder(news.Fresh, isLong) || anyOrder(news.Urgent, isLong) {
+		r.reviewLists()
 	}
 	if moved || len(news.Barred)+len(news.Saved)+len(news.Suspended)+len(news.Released) > 0 || frozen != r.ledger.Frozen() {
 		r.refreshMembers()

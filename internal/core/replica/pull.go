@@ -187,7 +187,7 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 		p.budget -= len(wire.Encode(p.Bundle))
 		r.holdings().packBeyond(&p, m.Holds.Items, m.Holds.Length <= r.length())
 	}
-	reply := answer{Objects: r.ledger.Qualify(r.ledger.Legible(p.Bundle)).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
+	reply := answer{Objects: abridgeFor(r.ledger.Qualify(r.ledger.Legible(p.Bundle)), m.Holds.Items).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
 	r.serve(from, Frame(KindAnswer, wire.Encode(reply)), m.Direct)
 	return nil
 }

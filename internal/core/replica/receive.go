@@ -125,7 +125,10 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 		return err
 	}
 	stepAt := r.stepAt
-	news, err := r.add(from, b)
+	news, lacked, err := r.addAbridged(from, b)
+	if lacked != nil {
+		r.askForList(from, *lacked)
+	}
 	if !news.Fresh.Empty() {
 		r.deferWork(stepAt)
 	}
@@ -167,7 +170,20 @@ func (r *Replica) offered(from wire.Key, b chain.Bundle, length uint64) (chain.N
 			return chain.News{}, fmt.Errorf("%w: its offer holds no seal", wire.ErrStranger)
 		}
 	}
-	return r.add(from, b)
+	news, _, err := r.addAbridged(from, b)
+	return news, err
+}
+
+// addAbridged adds as much of a peer's bundle as it can expand, and names a list that it lacks for the rest.
+func (r *Replica) addAbridged(from wire.Key, b chain.Bundle) (news chain.News, lacked *wire.Hash, err error) {
+	b, _, lacked = r.lists.expand(b)
+	if lacked == nil || !b.Empty() {
+		news, err = r.add(from, b)
+	}
+	if lacked != nil && !chain.Grave(err) {
+		err = errUnknownList
+	}
+	return news, lacked, err
 }
 
 // recent remembers the last few urgent payloads that were good, so that the

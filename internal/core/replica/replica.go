@@ -67,6 +67,7 @@ type Replica struct {
 	guests, suspended map[wire.Key]struct{} // likewise
 	passedOver        map[wire.Key]struct{} // likewise
 	urgent            recent
+	lists             keyLists
 	stats             Stats
 	// unproven holds the keys whose bars outlasted a power cut and whose orders did not.
 	unproven    []wire.Key
@@ -98,6 +99,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.next.Writes.Merge(r.ledger.Writes())
 	r.stats.Durable = r.position()
 	r.refreshMembers()
+	r.reviewLists()
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256
 	if err := openVouching(r, now); err != nil {
@@ -115,6 +117,7 @@ func (r *Replica) Tick(now clock.Time) {
 	if now.Boot >= r.digestAt {
 		r.digestAt = now.Boot + DigestEvery
 		r.compare()
+		r.reviewLists()
 		r.forgive(now.Boot)
 	}
 	r.finish()
@@ -157,7 +160,7 @@ func (r *Replica) finish() {
 func (r *Replica) Drain() Effects {
 	if r.stale {
 		r.stale = false
-		r.next.View = r.view()
+		r.next.View, r.next.lists = r.view(), r.lists
 		if !r.ledger.Empty() {
 			r.next.Judge = r.ledger.FastJudge()
 		}
