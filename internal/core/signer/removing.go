@@ -38,13 +38,13 @@ type Backlog struct {
 // Count sums up a Survey in a fraction of its time. A daemon stands still meanwhile, and one order may name MaxOrderList keys.
 func Count(l *chain.Ledger) Backlog {
 	items, _, _ := read(safety.Read(l), names{}).items(nil, nil)
-	signed := func(key wire.Key) bool {
-		r, _ := l.Removal(key)
-		return len(r.Signers) > 0
-	}
 	b := Backlog{Items: len(items)}
 	for _, item := range items {
-		b.Removing = append(b.Removing, lists.Filter(item.CutsOff(l), signed)...)
+		for _, r := range l.RemovalsOf(item.CutsOff(l)) {
+			if len(r.Signers) > 0 {
+				b.Removing = append(b.Removing, r.Key)
+			}
+		}
 	}
 	return b
 }

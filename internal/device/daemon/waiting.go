@@ -26,7 +26,7 @@ const (
 	// surveyShare keeps the surveys of a long queue to one part in so many of the replica's time.
 	surveyShare = 10
 	// Where nobody listens, a survey only adds lines to the log. It then gets one part in logShare, but waits at most logLag for that.
-	logShare, logLag = 1000, 10 * time.Second
+	logShare, logLag = 1000, time.Minute
 )
 
 // attention follows what needs an admin.
@@ -78,13 +78,13 @@ func (d *Daemon) attend() {
 	for wait.For(ctx, gatherFor) == nil {
 		var matters []notify.Matter
 		var again <-chan time.Time
-		d.metered(func(r *replica.Replica, now clock.Time) {
+		d.step(onOneThread(func(r *replica.Replica, now clock.Time) {
 			if due := last.due(len(d.attention.notifiers) > 0 || d.events.watched()); !last.refresh(r, now, due) {
 				again = time.After(due - now.Boot)
 			}
 			matters = waitingMatters(r.Ledger(), last.items, r.OpenReports())
 			since = d.announceNew(matters, since, now.Wall)
-		})
+		}))
 		for _, n := range d.attention.notifiers {
 			n.Update(matters)
 		}
@@ -114,13 +114,15 @@ func (s *survey) due(heard bool) time.Duration {
 
 // refresh reports whether the survey is up to date.
 func (s *survey) refresh(r *replica.Replica, now clock.Time, due time.Duration) bool {
-	held := r.Fingerprint()
-	if held != s.of && now.Boot >= due {
-		began := clock.ThreadTime()
+	if now.Boot < due {
+		return false
+	}
+	began := clock.ThreadTime()
+	if held := r.Fingerprint(); held != s.of {
 		s.items, s.of = signer.Survey(r.Ledger()).Waiting, held
 		s.at, s.took = now.Boot, clock.ThreadTime()-began
 	}
-	return held == s.of
+	return true
 }
 
 // announceNew stamps each matter with when it began to wait, and returns those times.
