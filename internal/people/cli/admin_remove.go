@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +17,9 @@ import (
 
 func (a *app) removeCommand() *cobra.Command {
 	var stolen bool
+	var from string
 	cmd := a.signing(&cobra.Command{
-		Use:   "remove DEVICE...",
+		Use:   "remove {DEVICE... | --from FILE}",
 		Short: "Propose cutting devices off for good",
 		Long: `Propose and sign the removal of devices, and print its id. They are cut off
 everywhere as soon as a quorum of admins has run this command or approved its id,
@@ -23,11 +27,24 @@ even while the log is frozen or the vouchers are out of reach. A removed key
 never returns. A DEVICE is a name, an address or a key. A name that more than one
 device has had is refused, with their keys to choose from.
 
+With --from, a file names more devices, one on each line. One change can remove
+thousands, and the other admins then approve its one id.
+
 To retire a voucher, run "qmesh voucher remove" first.`,
-		Example:           "  qmesh remove clinic-a-phone-3 --reason 'left on a bus' --key admin1.key",
-		Args:              operands("DEVICE..."),
+		Example: "  qmesh remove clinic-a-phone-3 --reason 'left on a bus' --key admin1.key",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if from != "" {
+				return nil
+			}
+			return operands("DEVICE...")(cmd, args)
+		},
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
+		listed, err := a.readDevices(from)
+		if err != nil {
+			return err
+		}
+		args = slices.Concat(args, listed)
 		keys, err := parseSet(args, s.findAny)
 		if err != nil {
 			return err
@@ -46,7 +63,28 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		return s.confirmRemoved(ctx, done)
 	})
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
+	cmd.Flags().StringVar(&from, "from", "", "read devices from a `FILE`, one on each line, or from standard input for -")
 	return cmd
+}
+
+// readDevices returns the lines of a file, if one is named. A spreadsheet may have saved them as one column of CSV.
+func (a *app) readDevices(file string) (devices []string, err error) {
+	if file == "" {
+		return nil, nil
+	}
+	text, err := a.readText(file)
+	if err != nil {
+		return nil, err
+	}
+	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if device := strings.TrimFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`",;`, r) }); device != "" {
+			devices = append(devices, device)
+		}
+	}
+	if len(devices) == 0 {
+		return nil, withNext(fmt.Errorf("%s lists no device", file), "put one name, address or key on each line")
+	}
+	return devices, nil
 }
 
 // remove proposes a removal, or joins it.

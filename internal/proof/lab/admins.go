@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wait"
+	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
 
@@ -20,6 +21,9 @@ const spreadPatience = 30 * time.Second
 // their time and in their order.
 func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 	began, args := time.Now(), l.proposal(s)
+	for i := 0; s.Within > 0 && i < len(s.On); i++ {
+		l.note(record.Event{Kind: record.Deadline, Text: s.On[i], Span: &record.Span{Lasted: s.Within}})
+	}
 	if s.InOffice {
 		var err error
 		if s.Approvals, err = l.inOffice(ctx, s.Approvals[0].Place, args[0] == "reseat"); err != nil {
@@ -30,7 +34,7 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 		if err := wait.Until(ctx, began.Add(approval.After)); err != nil {
 			return err
 		}
-		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args})
+		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args, Stdin: l.loggedList(s.Logged)})
 		if err := r.Err(); err != nil {
 			return err
 		}
@@ -40,6 +44,16 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 		}
 	}
 	return nil
+}
+
+// loggedList names the first members that are only in the log, one on each line.
+func (l *Lab) loggedList(count int) string {
+	var list strings.Builder
+	for i := range count {
+		name, _ := l.Plan.LoggedMember(i)
+		fmt.Fprintln(&list, name)
+	}
+	return list.String()
 }
 
 // withIDs replaces each reference to an earlier change with its id, once that has been printed.
@@ -90,6 +104,9 @@ func (l *Lab) inOffice(ctx context.Context, desk string, reseat bool) ([]scenari
 func (l *Lab) proposal(s scenario.Step) []string {
 	switch s.Do {
 	case scenario.Remove:
+		if s.Logged > 0 {
+			s.Args = append([]string{"--from", "-"}, s.Args...)
+		}
 		return slices.Concat([]string{"remove"}, s.On, s.Args)
 	case scenario.Add:
 		args := []string{"add"}

@@ -106,8 +106,8 @@ func (l *Lab) makeHistory(writeTemplates bool) error {
 func (l *Lab) enrolLogged() {
 	logged := make([]chaintest.Device, l.Plan.History.Members)
 	for i := range logged {
-		site := &l.Plan.Sites[i%len(l.Plan.Sites)]
-		logged[i] = chaintest.Device{Name: fmt.Sprint(site.Name, "-logged-", i/len(l.Plan.Sites)+1), Networks: site.Networks}
+		name, site := l.Plan.LoggedMember(i)
+		logged[i] = chaintest.Device{Name: name, Networks: site.Networks}
 	}
 	for some := range slices.Chunk(logged, scenario.MembersPerEntry) {
 		l.org.Append(l.org.Add(some...))

@@ -46,6 +46,7 @@ func readCommand(c *record.Command) *proposal {
 	}
 	flags.IntVar(&p.most, "most", 3, "")
 	flags.StringVar(&p.csv, "csv", "", "")
+	flags.String("from", "", "")
 	_ = flags.Parse(c.Args) // qmesh has refused such a command too
 	p.words = flags.Args()
 	if p.word(0) != "approve" && p.word(0) != "agent" {

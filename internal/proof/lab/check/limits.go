@@ -77,13 +77,17 @@ func (w *world) disturbs(e *record.Event) bool {
 	return !theft && w.run.from <= e.At && e.At < w.run.to
 }
 
+func (w *world) asWorst(d delay) Worst {
+	return Worst{Time: d.time(), Device: d.at.Name, Peer: d.other.Name, From: d.from.Sub(w.run.from)}
+}
+
 // slowest returns the worst of the delays that overlap a period, each in its whole length.
 func (w *world) slowest(during period) Slowest {
 	worst := func(delays []delay, onlyBusy bool) (worst Worst) {
 		for _, d := range delays {
 			counts := d.from < during.to && d.to >= during.from && (d.busy || !onlyBusy)
 			if counts && d.time() >= worst.Time {
-				worst = Worst{Time: d.time(), Device: d.at.Name, Peer: d.other.Name, From: d.from.Sub(w.run.from)}
+				worst = w.asWorst(d)
 			}
 		}
 		return worst
@@ -145,6 +149,15 @@ func limits(w *world, v *Verdict) {
 	hold("", w.Limits, w.slowest(always), true)
 	for _, a := range w.aftermaths() {
 		hold(fmt.Sprintf("after %s at %.3fs, ", a.Verb, a.At.Seconds()), a.limits, a.Slowest, false)
+	}
+	for _, e := range w.events[record.Deadline] {
+		var s Slowest
+		for _, d := range w.delays.cutOffs {
+			if d.other.Name == e.Text && d.time() >= s.CutOff.Time {
+				s.CutOff = w.asWorst(d)
+			}
+		}
+		hold("", record.Limits{CutOff: e.Span.Lasted}, s, true)
 	}
 	for _, p := range w.peaks() {
 		switch {

@@ -102,3 +102,14 @@ func TestOnlyTheBlackoutItselfIsTakenOffAWait(t *testing.T) {
 		t.Errorf("a wait of 5 s with 1.5 s of blackouts counts as %v", got)
 	}
 }
+
+func TestARemovalIsHeldToItsOwnLimit(t *testing.T) {
+	for limit, passes := range map[time.Duration]bool{time.Second: false, 10 * time.Second: true} {
+		s := goodStory()
+		s.add(1, record.Deadline, "", record.Event{Text: "thief", Span: &record.Span{Lasted: limit}})
+		s.barredAt("c-gateway", 14)
+		if problems := s.check().Problems(Limits); (len(problems) == 0) != passes {
+			t.Errorf("a cut-off of 4 s within %v gives %v", limit, problems)
+		}
+	}
+}

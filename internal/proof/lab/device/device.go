@@ -182,6 +182,9 @@ func (d *Device) exitOnFault() {
 }
 
 func (d *Device) announce(e view.Event) {
+	if scenario.IsLogged(e.Device) { // no verdict reads these, and a removal may have thousands
+		return
+	}
 	event := record.Event{
 		At:       record.Time(e.Time.Add(-d.clock.get().Wall).UnixNano()),
 		Kind:     record.Kind(e.Kind),

@@ -126,6 +126,7 @@ const (
 	Late      Kind = "late"      // Text: a step that began well after its time
 	Capped    Kind = "capped"    // Text, Bytes: the highest peak of memory that a sample with that label may show
 	Budgeted  Kind = "budgeted"  // Text, Bytes: the most that may cross an uplink from the sample with that label to the next
+	Deadline  Kind = "deadline"  // Text, Span: the cut-off of that device may take as long as the span Lasted
 	Blackout  Kind = "blackout"  // Text, Span: that site's uplink lost everything, for as long as the span Lasted
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.

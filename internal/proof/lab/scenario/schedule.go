@@ -90,6 +90,9 @@ func (p *Plan) resolve(s Step, excluded func(string) bool) (Step, error) {
 	if err != nil {
 		return s, err
 	}
+	if s.Logged > p.History.Members {
+		return s, fmt.Errorf("'logged' is more than the history's %d members", p.History.Members)
+	}
 	if len(s.On) == 0 && s.Do == Sample {
 		s.On = Selector{All}
 	}

@@ -118,6 +118,10 @@ type Step struct {
 	// Stolen makes a removal's devices stolen ones from StolenFor before it,
 	// until StolenFor after its last approval.
 	Stolen bool `yaml:"stolen"`
+	// Logged adds to a removal the first so many of the members that are only in the log.
+	Logged int `yaml:"logged"`
+	// Within is the limit on this removal's cut-off.
+	Within time.Duration `yaml:"within"`
 
 	Admin string `yaml:"admin"`
 	// In Args, $LABEL stands for the id of the change that an earlier step proposed under that Label.
@@ -191,6 +195,8 @@ func (s Step) misplaced() string {
 		{"rate", s.Rate != 0, []Verb{Steal, Flood, Remove}},
 		{"approvals", len(s.Approvals) > 0, []Verb{Remove, Add, Approve, Change}},
 		{"stolen", s.Stolen, []Verb{Remove}},
+		{"logged", s.Logged != 0, []Verb{Remove}},
+		{"within", s.Within != 0, []Verb{Remove}},
 		{"admin", s.Admin != "", []Verb{DoubleSign, Command}},
 		{"args", len(s.Args) > 0, []Verb{Remove, Add, Approve, Change, Command}},
 		{"label", s.Label != "", []Verb{Sample, Remove, Add, Change}},
@@ -211,7 +217,7 @@ func (s Step) check() error {
 	switch {
 	case !known:
 		return fmt.Errorf("no step is called %.40q", s.Do)
-	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate, s.UplinkKB, s.PeakMiB) < 0:
+	case min(s.At, s.Each, s.For, s.Within) < 0 || min(s.Pick, s.PickSites, s.Rate, s.Logged, s.UplinkKB, s.PeakMiB) < 0:
 		return errors.New("times and counts can't be negative")
 	case s.For > 0 && undone == "":
 		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
