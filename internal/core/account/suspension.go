@@ -95,7 +95,13 @@ const (
 
 // noteSuspensions brings the stored spells into line with the ledger.
 func noteSuspensions(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time, notes *store.Batch) error {
-	keys := slices.Concat(l.Suspended(), news.Released, news.Barred)
+	keys := slices.Concat(l.Suspended(), news.Released)
+	if len(news.Barred) > 0 {
+		for range disk.Scan(suspensionPrefix) { // a bar can only end a spell, and most devices have noted none
+			keys = append(keys, news.Barred...)
+			break
+		}
+	}
 	for _, key := range keys {
 		name := suspensionPrefix + key.String()
 		s, err := read[spells](disk, name)

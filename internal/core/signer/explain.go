@@ -265,14 +265,8 @@ func (b *board) countOrder(item *Item) {
 		return
 	}
 	a := b.Head.Roster.Authority()
-	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true, Decides: new(item.Change()).OnlyRemoves()}
-	var removals []chain.Removal
-	for _, key := range keys {
-		item.Order.Complete = item.Order.Complete && b.Ledger.Barred(key)
-		if r, waits := b.Ledger.Removal(key); waits {
-			removals = append(removals, r)
-		}
-	}
+	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: lists.Every(keys, b.Ledger.Barred), Decides: new(item.Change()).OnlyRemoves()}
+	removals := b.Ledger.RemovalsOf(keys)
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
 		told := account.Now(b.Ledger, least.Key)
