@@ -87,7 +87,8 @@ func listsIn(records []chain.Record) keyLists {
 		body, _ := rec.Entry.Open() // the ledger names any refusal
 		for _, c := range body.Changes {
 			if len(c.Remove) > longList {
-				found[listID(c.Remove)] = keyList{keys: c.Remove}
+				keys := slices.SortedFunc(slices.Values(c.Remove), wire.Key.Compare)
+				found[listID(keys)] = keyList{keys: keys}
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func TestALongListOfKeysReachesEachDeviceOnce(t *testing.T) {
 	sign := func(at *device, admin int) {
 		at.take(chain.Bundle{Orders: []chain.Order{m.org.Order(keys, m.org.Admins[admin])}})
 	}
-	laptops[0].take(m.org.VoteAndOrder(chaintest.Child(m.org.Head, m.org.Change(roster.Change{Remove: keys})), m.org.Admins[0]))
+	laptops[0].take(m.org.VoteAndOrder(chaintest.Child(m.org.Head, m.org.Change(roster.Change{Remove: slices.Concat(keys[1:], keys[:1])})), m.org.Admins[0]))
 	m.run(5*time.Minute, nil)
 	for _, d := range all {
 		if d.received[replica.KindAnswer] > 2*len(keys)*len(wire.Key{}) {
