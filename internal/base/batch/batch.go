@@ -113,3 +113,16 @@ func (c *crew) takeTurn(worked time.Duration) bool {
 	}
 	return true
 }
+
+// Yielder returns a function for a loop that may never run out of work. It lets the goroutines whose sockets
+// have become readable go first, once in each slice. Calls must not overlap.
+func Yielder() func() {
+	var y yielder // whose file the collector closes
+	var last time.Time
+	return func() {
+		if time.Since(last) > slice {
+			y.yield()
+			last = time.Now()
+		}
+	}
+}

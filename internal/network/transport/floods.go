@@ -10,17 +10,18 @@ import (
 
 	"golang.org/x/net/bpf"
 
+	"qmesh/internal/base/batch"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/udp"
 )
 
 // The kernel drops whatever finds a socket full, so one sender's flood costs every other sender the same share of its packets.
-// Each queue therefore has a spill, which is a second socket with a reader of its own. When a queue overflows, the kernel is told
+// Each queue therefore has a spill, which is a second socket with a reader of its own. When a queue falls behind, the kernel is told
 // to put its heavy senders' packets in the spill. If there are none, as in a flood from forged addresses, it does that with
 // all senders but the Regulars. See journal/floods.md.
 
 const (
-	// A sender is heavy if it has sent heavyCount of the censusSize packets that follow an overflow.
+	// A sender is heavy if it has sent heavyCount of the censusSize packets that are read next.
 	censusSize, heavyCount = 128, 8
 	// mostHeavy keeps the program within what any kernel allows.
 	mostHeavy = 16
@@ -66,22 +67,44 @@ func senderProgram(offset uint32) program {
 	)
 }
 
-// A census counts who has filled a queue. It belongs to the queue's reader.
-type census struct {
-	counts map[sender]int
-	total  int
+// A census counts who has filled a queue.
+type census = map[sender]int
+
+// Guard bounds the sockets' queues in time, and has them watched for floods. Call it before any is read.
+func (s *Sorter) Guard(r Receiver) {
+	for i, conn := range s.Conns {
+		if queue := i % queues; queue != RemovalQueue && len(s.Conns) > 1 {
+			conn.SetBound(udp.Bound{Patience: patienceOf(queue, socketPatience), Yield: s.yielder(), Overflowed: s.censusTaker(queue, r)})
+		}
+	}
 }
 
-// count takes one datagram, and returns the counts once there are enough.
-func (c *census) count(m udp.Message, offset uint32) (counts map[sender]int) {
-	if c.counts == nil {
-		c.counts = map[sender]int{}
+// censusTaker serves a spill too, so that a sender stays there for as long as it floods.
+func (s *Sorter) censusTaker(queue int, r Receiver) func(udp.Message, int) bool {
+	var counts census
+	return func(m udp.Message, number int) (more bool) {
+		if number == 0 {
+			counts = census{}
+		}
+		counts[senderOf(m.From, m.Data[min(int(s.offset), len(m.Data)):])]++
+		if number+1 < censusSize {
+			return true
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.shutOut(r, func(until time.Time) { s.floods.blame(queue, counts, until) })
+		return false
 	}
-	c.counts[senderOf(m.From, m.Data[min(int(offset), len(m.Data)):])]++
-	if c.total++; c.total == censusSize {
-		counts, *c = c.counts, census{}
+}
+
+// yielder has a reader give way while there is a flood. Go would let it run for 10 ms at a time, and the tunnels' reader takes 0.3.
+func (s *Sorter) yielder() func() {
+	yield := batch.Yielder()
+	return func() {
+		if s.spilling.Load() {
+			yield()
+		}
 	}
-	return counts
 }
 
 // floods says whose packets go to the spills, and until when.
@@ -92,13 +115,15 @@ type floods struct {
 }
 
 // blame acts on a queue's census.
-func (f *floods) blame(queue int, counts map[sender]int, until time.Time) {
+func (f *floods) blame(queue int, counts census, until time.Time) {
 	if f.heavy[queue] == nil {
 		f.heavy[queue] = map[sender]time.Time{}
 	}
 	fromStrangers := 0
 	for from, count := range counts {
-		switch {
+		switch _, spilled := f.heavy[queue][from]; {
+		case spilled && count >= heavyCount:
+			f.heavy[queue][from] = until
 		case count == censusSize && queue == int(packet.DataLane) && slices.Contains(f.regulars, from):
 			// A move would reorder a transfer that is not seen to harm anyone.
 		case count >= heavyCount && len(f.heavy[queue]) < mostHeavy:
@@ -144,7 +169,9 @@ func (f *floods) program(offset uint32) program {
 	}
 	p := slices.Concat(set(strangers), senderProgram(offset))
 	if strangers != 0 {
-		p = append(p, ifAmong(f.regulars, set(0))...)
+		for some := range slices.Chunk(slices.Sorted(slices.Values(f.regulars)), maxRegulars) {
+			p = append(p, ifAmong(some, set(0))...)
+		}
 	}
 	return append(p, heavy...)
 }

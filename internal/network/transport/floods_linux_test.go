@@ -37,14 +37,15 @@ func TestAFloodDrownsNoOtherSender(t *testing.T) {
 		sources    int
 		junk, good []byte
 	}{
-		"checks":              {"127.0.0.1", 1, check(0), check(wanted)},
-		"over IPv6":           {"::1", 1, check(0), check(wanted)},
-		"from many addresses": {"127.0.0.1", censusSize, check(0), check(wanted)},
-		"through a hub":       {"127.0.0.1", 0, through(1, check(0)), through(2, check(wanted))},
-		"too short to sort":   {"127.0.0.1", 1, []byte{packet.FirstSealed}, check(wanted)},
-		"false orders":        {"127.0.0.1", 1, sealedBy(Regular{Key: wire.Key{9}, Ticket: 9}, packet.OrderLane, 500, 0), check(wanted)},
-		"leases":              {"127.0.0.1", 1, sealedBy(Regular{}, packet.LeaseLane, 100, 0), sealedBy(Regular{}, packet.LeaseLane, 100, wanted)},
-		"tunnels":             {"127.0.0.1", 2, []byte{tunnelData, 0, 0, 0}, []byte{tunnelData, 0, 0, wanted}},
+		"checks":                 {"127.0.0.1", 1, check(0), check(wanted)},
+		"over IPv6":              {"::1", 1, check(0), check(wanted)},
+		"from many addresses":    {"127.0.0.1", censusSize, check(0), check(wanted)},
+		"the regular is relayed": {"127.0.0.1", censusSize, check(0), through(2, check(wanted))},
+		"through a hub":          {"127.0.0.1", 0, through(1, check(0)), through(2, check(wanted))},
+		"too short to sort":      {"127.0.0.1", 1, []byte{packet.FirstSealed}, check(wanted)},
+		"false orders":           {"127.0.0.1", 1, sealedBy(Regular{Key: wire.Key{9}, Ticket: 9}, packet.OrderLane, 500, 0), check(wanted)},
+		"leases":                 {"127.0.0.1", 1, sealedBy(Regular{}, packet.LeaseLane, 100, 0), sealedBy(Regular{}, packet.LeaseLane, 100, wanted)},
+		"tunnels":                {"127.0.0.1", 2, []byte{tunnelData, 0, 0, 0}, []byte{tunnelData, 0, 0, wanted}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,7 +68,8 @@ func TestAFloodDrownsNoOtherSender(t *testing.T) {
 				conns = append(conns, conn)
 			}
 			regular, flooders := conns[0], conns[min(c.sources, 1):]
-			r := &sluggish{picky: picky{[]Regular{{Addr: regular.LocalAddr().(*net.UDPAddr).AddrPort()}}, make(chan struct{}, 1000), t.Context().Done()}}
+			addr := regular.LocalAddr().(*net.UDPAddr).AddrPort()
+			r := &sluggish{picky: picky{[]Regular{{Addr: addr, Relay: addr, Origin: packet.IDOf(wire.Key{2})}}, make(chan struct{}, 1000), t.Context().Done()}}
 			go socket.Serve(r)
 			flood := func(count int) {
 				for i := range count {

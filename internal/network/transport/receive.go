@@ -29,7 +29,7 @@ func (r receiver) Regulars() (regulars []Regular) {
 	keys = directory.AppendNew(keys[:min(len(keys), maxRegulars)], r.m.table.lastHeard(v, maxRegulars)...)
 	for _, key := range keys[:min(len(keys), maxRegulars)] {
 		if p := r.m.pair(key); p != nil && v.Known(key) {
-			regulars = append(regulars, Regular{key, p.Ticket, r.m.table.addrOf(key)})
+			regulars = append(regulars, r.m.table.locate(Regular{Key: key, Ticket: p.Ticket}))
 		}
 	}
 	return regulars

@@ -56,8 +56,9 @@ const (
 type Regular struct {
 	Key    wire.Key
 	Ticket packet.Ticket
-	// Addr is where it has answered from, if that is not through a relay.
-	Addr netip.AddrPort
+	// Addr is where it last answered from directly. If it is relayed, its packets come from Relay, which names Origin.
+	Addr, Relay netip.AddrPort
+	Origin      packet.ID
 }
 
 // A pass lets packets into RemovalQueue. It is a Regular's Ticket or, since release 58bc3ff sends none, the start
@@ -85,6 +86,8 @@ type Sorter struct {
 	Conns  []*udp.Conn
 	offset uint32
 	vm     atomic.Pointer[bpf.VM]
+	// spilling is set while any sender's packets go to a spill.
+	spilling atomic.Bool
 
 	mu sync.Mutex
 	// budgets has an entry for each pass. Until there is a flood, only the zero pass has one.
@@ -113,28 +116,6 @@ func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
 	return s
 }
 
-// Guard bounds the sockets' queues in time, and has them watched for floods. Call it before any is read.
-func (s *Sorter) Guard(r Receiver) {
-	for i, conn := range s.Conns {
-		if len(s.Conns) == 1 || i == RemovalQueue {
-			continue
-		}
-		var senders census
-		conn.SetBound(udp.Bound{Patience: patienceOf(i%queues, socketPatience), Overflowed: func(m udp.Message) bool {
-			if i >= queues {
-				return false
-			}
-			counts := senders.count(m, s.offset)
-			if counts != nil {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.shutOut(r, func(until time.Time) { s.floods.blame(i, counts, until) })
-			}
-			return counts == nil
-		}})
-	}
-}
-
 func newSorter(conn *udp.Conn, offset uint32) *Sorter {
 	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, budgets: map[pass]*budget{{}: newBudget()}}
 	s.install()
@@ -148,6 +129,7 @@ func (s *Sorter) queueOf(data []byte) int {
 }
 
 func (s *Sorter) install() {
+	s.spilling.Store(s.floods.any())
 	p := s.program()
 	if slices.Equal(p, s.installed) {
 		return
@@ -214,6 +196,9 @@ func (s *Sorter) list(regulars []Regular) {
 	for _, r := range regulars[:min(len(regulars), maxRegulars)] {
 		if r.Addr.IsValid() {
 			s.floods.regulars = append(s.floods.regulars, senderOf(r.Addr, nil))
+		}
+		if r.Relay.IsValid() {
+			s.floods.regulars = append(s.floods.regulars, senderOf(r.Relay, binary.BigEndian.AppendUint64([]byte{packet.Forwarded}, uint64(r.Origin))))
 		}
 		for _, p := range r.passes() {
 			if s.budgets[p] = old[p]; old[p] == nil {

@@ -71,12 +71,20 @@ func (t *table) lastHeard(v *view.View, most int) []wire.Key {
 	return keys[:min(len(keys), most)]
 }
 
-// addrOf returns the address of a peer's direct path, or none.
-func (t *table) addrOf(key wire.Key) netip.AddrPort {
-	if e := t.byID.get(packet.IDOf(key)); e != nil {
-		return e.Hop.Addr
+// locate fills in where a Regular's packets come from. A flood may have put its path in doubt, or moved it to a relay.
+func (t *table) locate(r Regular) Regular {
+	e := t.byID.get(packet.IDOf(r.Key))
+	if r.Addr = e.lastAddr(); e != nil && len(e.Relays) > 0 {
+		r.Relay, r.Origin = t.byID.get(e.Relays[0]).lastAddr(), append(slices.Clip(e.Relays), packet.IDOf(r.Key))[1]
 	}
-	return netip.AddrPort{}
+	return r
+}
+
+func (e *entry) lastAddr() netip.AddrPort {
+	if e == nil || len(e.Hops) == 0 {
+		return netip.AddrPort{}
+	}
+	return cmp.Or(e.Hop.Addr, e.Hops[len(e.Hops)-1].Addr)
 }
 
 // member returns e if it is a member's, and otherwise nil.

@@ -20,8 +20,10 @@ const (
 	leastBuffer = 64 << 10
 	// A socket is asked about its drops once it has given fewReads datagrams.
 	fewReads = 32
-	// overflowGap is the least time between two reports of them.
-	overflowGap = 500 * time.Millisecond
+	// A wait of behind is reported as an overflow, long before a large buffer is full.
+	behind = 250 * time.Millisecond
+	// overflowGap lets the backlog clear after a report, or the next would blame those who had only waited in it.
+	overflowGap = 3 * time.Second
 )
 
 // A bound keeps one socket's queue short in time. It belongs to the socket's reader.
@@ -37,9 +39,11 @@ type bound struct {
 	// size is that of the buffer while it is shrunk, and otherwise 0. full is what it was before.
 	size, full int
 	// drops is the kernel's count, as it was reads datagrams ago.
-	drops       uint32
-	reads       int
+	drops uint32
+	reads int
+	// overflowing is set while Overflowed is being shown datagrams, and shown counts them.
 	overflowing bool
+	shown       int
 	// No overflow is reported before quiet.
 	quiet time.Duration
 }
@@ -53,27 +57,37 @@ func (c *Conn) SetBound(b Bound) {
 func (b *bound) emptied() {
 	b.Emptied()
 	b.served, b.late = 0, 0
+	if b.overflowing { // it was only a burst
+		b.overflowing, b.quiet = false, 0
+	}
 }
 
 // keeps reports whether the datagram that has just been read is worth serving.
 func (b *bound) keeps(c *Conn, m Message) bool {
+	first := b.served+b.late == 0
+	if !first && b.Yield != nil {
+		b.Yield()
+	}
 	now := time.Since(b.start)
-	if b.served+b.late == 0 {
+	if first {
 		b.since = now
 	}
 	b.reads++
 	look := b.Took(now)
-	if look && b.reads >= fewReads && now >= b.quiet {
+	if look && (b.reads >= fewReads || now < b.quiet) {
 		drops := c.memory()[unix.SK_MEMINFO_DROPS]
-		b.overflowing, b.drops, b.reads = b.overflowing || drops != b.drops, drops, 0
+		b.reportIf(drops != b.drops, now)
+		b.drops, b.reads = drops, 0
 	}
 	if b.overflowing {
-		b.overflowing, b.quiet = b.Overflowed(m), now+overflowGap
+		b.overflowing, b.quiet = b.Overflowed(m, b.shown), now+overflowGap
+		b.shown++
 	}
 	if overloaded := b.Stands() || b.size > 0; overloaded && (look || now >= b.fresh) {
 		wait := c.lastWait()
 		if b.fresh = now - wait + b.Patience; look {
 			b.resize(c, now, wait)
+			b.reportIf(wait > behind, now)
 		}
 		if wait > b.Patience {
 			b.late += len(m.Data) + overhead
@@ -82,6 +96,12 @@ func (b *bound) keeps(c *Conn, m Message) bool {
 	}
 	b.served += len(m.Data) + overhead
 	return true
+}
+
+func (b *bound) reportIf(overflowed bool, now time.Duration) {
+	if overflowed && b.Overflowed != nil && now >= b.quiet {
+		b.overflowing, b.shown = true, 0
+	}
 }
 
 // resize aims at a wait of half the patience, and gives the room back as the wait falls. A reader that drops

@@ -32,8 +32,11 @@ type Conn struct {
 type Bound struct {
 	// Patience is the longest that a datagram may then wait.
 	Patience time.Duration
-	// Overflowed is shown the datagrams that are read after the kernel has dropped some, until it returns false.
-	Overflowed func(Message) (more bool)
+	// Overflowed is shown the datagrams that are read once the queue has overflowed or fallen behind,
+	// until it returns false or the queue is empty. They are numbered from 0. It may be nil.
+	Overflowed func(m Message, number int) (more bool)
+	// Yield, unless it is nil, is called for each datagram that did not have to be waited for.
+	Yield func()
 }
 
 // Wrap takes over conn.

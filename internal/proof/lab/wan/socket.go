@@ -224,7 +224,7 @@ func (s *socket) flush(f *framer) {
 
 func (s *socket) Serve(r transport.Receiver) {
 	var readers sync.WaitGroup
-	s.Guard(r)
+	s.Guard(realRegulars{r, s})
 	for i, conn := range s.Conns {
 		l := &lane{socket: s, removals: i == transport.RemovalQueue}
 		if read := func() { l.serve(conn, r) }; l.removals {
@@ -234,6 +234,28 @@ func (s *socket) Serve(r transport.Receiver) {
 		}
 	}
 	readers.Wait()
+}
+
+// realRegulars gives the Sorter the addresses that the kernel sees.
+type realRegulars struct {
+	transport.Receiver
+	s *socket
+}
+
+func (r realRegulars) Regulars() []transport.Regular {
+	p, _ := r.s.locate()
+	regulars := r.Receiver.Regulars()
+	for i := range regulars {
+		for _, addr := range []*netip.AddrPort{&regulars[i].Addr, &regulars[i].Relay} {
+			if !addr.IsValid() {
+				continue
+			}
+			if holder, _ := r.s.table.holder(p, *addr); holder >= 0 {
+				*addr = r.s.table.hosts[holder].real()
+			}
+		}
+	}
+	return regulars
 }
 
 // serve holds delayed packets itself, so an undelayed one meets no other goroutine.
