@@ -1,13 +1,17 @@
 package clock
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // On Darwin CLOCK_MONOTONIC runs during sleep.
 func readSuspendClock(ts *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, ts) }
 
-// Machine implements Clock. Nothing here shows where Wall came from after the
-// battery ran flat, so a stored lease doesn't count across a reboot.
+// Machine implements Clock. A value that cannot be read leaves the safe answer.
 func (System) Machine() Machine {
 	id, _ := unix.Sysctl("kern.bootsessionuuid")
-	return Machine{BootID: id}
+	powered, _ := unix.SysctlUint32("kern.monotonicclock") // the hardware clock's own count of seconds, which nobody can set
+	return Machine{BootID: id, Battery: ranWhileOff(time.Duration(powered)*time.Second, sinceBoot())}
 }
