@@ -131,7 +131,9 @@ func create(name string) error {
 
 func (db *DB) open(name string, patience time.Duration) (err error) {
 	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{Timeout: max(patience, 1), InitialMmapSize: int(db.mapped), OpenFile: db.openFile})
-	if _, system := errors.AsType[*fs.PathError](err); system {
+	if heldByAnother(err) {
+		return ErrBusy
+	} else if _, system := errors.AsType[*fs.PathError](err); system {
 		return err
 	} else if _, system := errors.AsType[syscall.Errno](err); system {
 		return fmt.Errorf("the system would not lock it, or map %d GiB of address space for it (see `ulimit -v`): %w", db.mapped>>30, err)

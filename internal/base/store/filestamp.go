@@ -70,7 +70,7 @@ func dropStampsBut(file, kept string) (err error) {
 	for _, name := range stampsBeside(file) {
 		if filepath.Base(name) != filepath.Base(kept) {
 			_ = os.Truncate(name, 1) // which spoils it in a backup of hard links too
-			err = errors.Join(err, os.Remove(name))
+			err = errors.Join(err, remove(name))
 		}
 	}
 	return errors.Join(err, SyncDir(filepath.Dir(file)))

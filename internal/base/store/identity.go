@@ -116,7 +116,8 @@ func makeRoom(dir string) error {
 // LoadIdentity reads the identity in a state directory.
 func LoadIdentity(dir string) (Identity, error) {
 	name := filepath.Join(dir, IdentityFile)
-	text, err := os.ReadFile(name)
+	var text []byte
+	err := whenFree(func() (err error) { text, err = os.ReadFile(name); return err })
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Join(dir, DatabaseFile)); err == nil {
 			return Identity{}, fmt.Errorf("%s: %w: it is missing beside %s; restore it, or join again in a new directory", name, wire.ErrDamaged, DatabaseFile)

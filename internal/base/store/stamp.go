@@ -79,7 +79,8 @@ func (db *DB) Origin() (Origin, error) {
 // An earlier upper layer, as in memory, may have held a later state. So that database is a Copy, and loses its stamps.
 func (db *DB) openNewest(name string, flag int, mode fs.FileMode) (*os.File, error) {
 	before, _ := fileID(name) // the opening reports what is wrong
-	f, err := os.OpenFile(name, flag, mode)
+	var f *os.File
+	err := whenFree(func() (err error) { f, err = os.OpenFile(name, flag, mode); return err })
 	if after, _ := fileID(name); err == nil && after != before && onOverlay(name) {
 		db.removeStamps()
 	}
@@ -183,12 +184,14 @@ func (db *DB) dropOldStamps() {
 	db.fresh = nextStamp{}
 }
 
+func remove(name string) error { return whenFree(func() error { return os.Remove(name) }) }
+
 // removeStamps leaves only the fresh one.
 func (db *DB) removeStamps() {
 	stamps, _ := db.stamps()
 	for _, name := range stamps {
 		if name != db.fresh.name {
-			_ = os.Remove(name)
+			_ = remove(name)
 		}
 	}
 	_ = SyncDir(db.dir) // or a power cut would bring them back

@@ -9,6 +9,12 @@ import (
 
 func rename(from, to string) error { return os.Rename(from, to) }
 
+// Only on Windows can a program keep a file to itself by opening it.
+
+func heldByAnother(error) bool { return false }
+
+func whenFree(try func() error) error { return try() }
+
 // claim renames a file unless the name is taken.
 func claim(temp, name string) error {
 	if os.Link(temp, name) == nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -22,7 +24,8 @@ func move(from, to string, flags uint32) error {
 	target, targetErr := windows.UTF16PtrFromString(to)
 	err := errors.Join(sourceErr, targetErr)
 	if err == nil {
-		err = windows.MoveFileEx(source, target, flags|windows.MOVEFILE_WRITE_THROUGH)
+		err = whenFree(func() error { return windows.MoveFileEx(source, target, flags|windows.MOVEFILE_WRITE_THROUGH) },
+			windows.ERROR_ACCESS_DENIED) // which is the answer while the target is open
 	}
 	if err != nil {
 		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
@@ -30,11 +33,31 @@ func move(from, to string, flags uint32) error {
 	return nil
 }
 
+// sharingPatience is how long a virus scanner, an indexer or a backup may keep a file to itself.
+const sharingPatience = 2 * time.Second
+
+// heldByAnother reports whether an error says that another program has the file open, and will not share it.
+func heldByAnother(err error) bool { return errors.Is(err, windows.ERROR_SHARING_VIOLATION) }
+
+// whenFree repeats an operation for a while, if the file is held by another program or the error is one of those given.
+func whenFree(try func() error, passing ...error) error {
+	for deadline := time.Now().Add(sharingPatience); ; time.Sleep(10 * time.Millisecond) {
+		err := try()
+		if again := heldByAnother(err) || slices.Contains(passing, err); !again || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // SyncDir does nothing, as every rename here is written through.
 func SyncDir(string) error { return nil }
 
 // private grants the user, the system and administrators everything, and inherits nothing: what 0700 means elsewhere.
-func private(inheritance string) (*windows.SECURITY_DESCRIPTOR, error) {
+// In the service's directory it leaves the user out, since all of an administrator's programs run as that user, elevated or not.
+func private(dir, inheritance string) (*windows.SECURITY_DESCRIPTOR, error) {
+	if inServiceDir(dir) {
+		return windows.SecurityDescriptorFromString(fmt.Sprintf("O:BAD:P(A;%s;FA;;;SY)(A;%[1]s;FA;;;BA)", inheritance))
+	}
 	user, err := windows.GetCurrentProcessToken().GetTokenUser()
 	if err != nil {
 		return nil, err
@@ -44,7 +67,7 @@ func private(inheritance string) (*windows.SECURITY_DESCRIPTOR, error) {
 
 // Seclude closes a directory, and all that is or will be in it, to other users.
 func Seclude(dir string) error {
-	descriptor, err := private("OICI")
+	descriptor, err := private(dir, "OICI")
 	if err != nil {
 		return err
 	}
@@ -62,27 +85,47 @@ func Seclude(dir string) error {
 // createPrivate makes a file that is private from its first instant, whatever its directory allows.
 func createPrivate(dir, prefix string) (*os.File, error) {
 	name := filepath.Join(dir, prefix+rand.Text())
-	descriptor, descriptorErr := private("")
+	descriptor, descriptorErr := private(dir, "")
 	wide, nameErr := windows.UTF16PtrFromString(name)
 	if err := errors.Join(descriptorErr, nameErr); err != nil {
 		return nil, err
 	}
-	attributes := windows.SecurityAttributes{SecurityDescriptor: descriptor}
-	attributes.Length = uint32(unsafe.Sizeof(attributes))
-	h, err := windows.CreateFile(wide, windows.GENERIC_WRITE, 0, &attributes, windows.CREATE_NEW, windows.FILE_ATTRIBUTE_NORMAL, 0)
+	h, err := windows.CreateFile(wide, windows.GENERIC_WRITE, 0, attributes(descriptor), windows.CREATE_NEW, windows.FILE_ATTRIBUTE_NORMAL, 0)
 	if err != nil {
 		return nil, &os.PathError{Op: "create", Path: name, Err: err}
 	}
 	return os.NewFile(uintptr(h), name), nil
 }
 
-// fileID tells a file from its copies, by an index that counts the reuses of its record.
+func attributes(descriptor *windows.SECURITY_DESCRIPTOR) *windows.SecurityAttributes {
+	return &windows.SecurityAttributes{Length: uint32(unsafe.Sizeof(windows.SecurityAttributes{})), SecurityDescriptor: descriptor}
+}
+
+// fileID tells a file from its copies. It asks for no access to the contents, so no other program can hold it up.
 func fileID(name string) (string, error) {
-	f, err := os.Open(name)
+	wide, err := windows.UTF16PtrFromString(name)
 	if err != nil {
 		return "", err
 	}
+	const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
+	h, err := windows.CreateFile(wide, windows.FILE_READ_ATTRIBUTES, shareAll, nil, windows.OPEN_EXISTING, 0, 0)
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: name, Err: err}
+	}
 	var info windows.ByHandleFileInformation
-	err = windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &info)
-	return fmt.Sprintf("%d %d %d", info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow), errors.Join(err, f.Close())
+	var abilities uint32
+	err = errors.Join(windows.GetFileInformationByHandle(h, &info),
+		windows.GetVolumeInformationByHandle(h, nil, 0, nil, nil, &abilities, nil, 0), windows.CloseHandle(h))
+	return idOf(info, abilities), err
+}
+
+// idOf goes by the file's index, which on NTFS counts the reuses of its record. On FAT the index is only a place in
+// the directory, which a restored file can take again, so there it adds the time of birth. FAT keeps that in local time,
+// and Windows shifts it by today's zone. All zones differ by quarters of an hour, so those are left out.
+func idOf(info windows.ByHandleFileInformation, volume uint32) string {
+	id := fmt.Sprintf("%d %d %d", info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow)
+	if volume&windows.FILE_SUPPORTS_OPEN_BY_FILE_ID != 0 {
+		return id
+	}
+	return fmt.Sprintf("%s %d", id, info.CreationTime.Nanoseconds()%int64(15*time.Minute))
 }
