@@ -33,17 +33,11 @@ require (
 require (
 	github.com/cloudflare/circl v1.6.5
 	github.com/flynn/noise v1.1.0
-	github.com/tailscale/wf v0.0.0-20240214030419-6fbb0a674ee6
 	go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
 	golang.zx2c4.com/wireguard/windows v1.1.1
 )
 
-require (
-	github.com/BurntSushi/toml v1.4.1-0.20240526193622-a339e1f7089c // indirect
-	golang.org/x/exp/typeparams v0.0.0-20231108232855-2478ac86f678 // indirect
-	golang.org/x/tools/go/expect v0.1.1-deprecated // indirect
-	honnef.co/go/tools v0.5.1 // indirect
-)
+require github.com/Microsoft/go-winio v0.6.4
 
 require (
 	github.com/chromedp/cdproto v0.160.1

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// MaxGuestOrders is how many lines a guest may import at once.
 	MaxGuestOrders = 64
 )
+
+var errNoReception = errors.New("qmesh is not running on this machine, so nothing was done; try another computer, or phone an admin")
 
 // A Reception is all that a daemon does for its guests, who are the other users of its machine. None of it gives or
 // takes away access on a guest's word: a report only asks, and an order carries the admins' signatures.

@@ -9,8 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var errNoReception = errors.New("qmesh is not running on this machine, so nothing was done; try another computer, or phone an admin")
-
 // guestSocket names an abstract socket, which needs no directory that others can enter.
 func guestSocket(dir string) (name string, owner uint32, err error) {
 	var info unix.Stat_t

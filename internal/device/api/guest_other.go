@@ -1,4 +1,4 @@
-//go:build !linux
+//go:build !linux && !windows
 
 package api
 
@@ -9,7 +9,7 @@ import (
 	"net"
 )
 
-// ListenForGuests needs Linux's abstract sockets.
+// ListenForGuests needs Linux's abstract sockets, or Windows' pipes.
 func ListenForGuests(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
 func dialAsGuest(context.Context, string) (net.Conn, error) { return nil, fs.ErrPermission }

@@ -29,10 +29,10 @@ func atSocket(dir string, f func(name string) error) error {
 	return errors.Join(f(fmt.Sprintf("/proc/self/fd/%d/%s", d.Fd(), socketFile)), d.Close())
 }
 
-// Listen opens the socket of a state directory, and closes the directory to
+// listenSocket opens the socket of a state directory, and closes the directory to
 // other users. The caller holds the directory's database, so a socket that is
 // already there is a dead daemon's.
-func Listen(dir string) (net.Listener, error) {
+func listenSocket(dir string) (net.Listener, error) {
 	var l *net.UnixListener
 	err := errors.Join(store.Seclude(dir), os.RemoveAll(filepath.Join(dir, socketFile)))
 	if err == nil {
@@ -50,7 +50,7 @@ func Listen(dir string) (net.Listener, error) {
 	return l, nil
 }
 
-func dial(ctx context.Context, dir string) (net.Conn, error) {
+func dialSocket(ctx context.Context, dir string) (net.Conn, error) {
 	conn, err := dialIn(ctx, dir)
 	if spare, none := SpareDir(dir); none == nil && errors.Is(err, ErrNotRunning) {
 		if conn, err := dialIn(ctx, spare); err == nil || errors.Is(err, ErrSilent) {

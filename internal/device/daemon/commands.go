@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
 )
@@ -23,7 +24,7 @@ func (d *Daemon) receiveCommands() error {
 		go serve(listener)
 		return nil
 	}
-	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); !full && !store.Worn(err) {
+	if full := errno.Is(err, syscall.ENOSPC, syscall.EDQUOT); !full && !store.Worn(err) {
 		return err
 	}
 	if spare, spareErr := d.listenSpare(); spareErr == nil {

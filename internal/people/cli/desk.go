@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/crypto/acme"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -92,7 +93,7 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 		if err := desk.ShutOut(a.state, admin); err != nil {
 			return err
 		}
-		if errors.Is(listening, syscall.EADDRINUSE) && desk.Admin(a.state) == "" {
+		if errno.Is(listening, syscall.EADDRINUSE) && desk.Admin(a.state) == "" {
 			a.notef("The port is in use, so this starts no desk. The one that runs has taken up the link below.")
 			return a.showLink(site, admin)
 		}

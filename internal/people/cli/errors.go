@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
@@ -65,7 +66,8 @@ var usualSteps = []struct {
 // text has a semicolon gives its own next step.
 func failureLine(err error) string {
 	for _, usual := range usualSteps {
-		if errors.Is(err, usual.cause) && !strings.Contains(err.Error(), "; ") {
+		number, _ := errors.AsType[syscall.Errno](usual.cause)
+		if (errors.Is(err, usual.cause) || errno.Is(err, number)) && !strings.Contains(err.Error(), "; ") {
 			err = withNext(err, "%s", usual.next)
 		}
 	}

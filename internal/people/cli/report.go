@@ -20,7 +20,7 @@ func (a *app) reportCommand() *cobra.Command {
 		Use:   "report DEVICE",
 		Short: "Ask the admins to remove a device that is lost or stolen",
 		Long: fmt.Sprintf(`Asks the admins to remove a device, and prints the report's id. Any member can run
-it, with no admin key, and on Linux without sudo. It blocks nothing by itself. It
+it, with no admin key, and on Linux or Windows as any user. It blocks nothing by itself. It
 stays open, and the admins' webhooks repeat it, until the device is removed or an
 admin dismisses it. A member may have %d open at once.`, reports.Quota),
 		Example:           `  qmesh report reception-phone --reason "taken from the front desk"`,

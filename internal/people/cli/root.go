@@ -115,8 +115,9 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 		"this device's state `DIR`, also set by QMESH_STATE")
 	_ = root.MarkPersistentFlagDirname("state") // fails only for an unknown flag
 
-	addGroup(root, "Set up", a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand(),
-		a.guardCommand(), a.signInCommand(), a.localCommand())
+	setUp := []*cobra.Command{a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand(),
+		a.guardCommand(), a.signInCommand(), a.localCommand()}
+	addGroup(root, "Set up", append(setUp, a.serviceCommands()...)...)
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "A device is stolen", a.reportCommand())

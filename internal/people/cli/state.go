@@ -17,7 +17,7 @@ func defaultState() string {
 	config, err := os.UserConfigDir()
 	own := filepath.Join(config, "qmesh", "state")
 	if local, localErr := os.UserCacheDir(); runtime.GOOS == "windows" && localErr == nil { // %LocalAppData%
-		return stopRoaming(own, filepath.Join(local, "qmesh", "state"))
+		return preferService(stopRoaming(own, filepath.Join(local, "qmesh", "state")))
 	}
 	if err != nil || runtime.GOOS == "linux" && (os.Geteuid() == 0 || !exists(own) && exists(serviceState)) {
 		return serviceState

@@ -3,7 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +23,7 @@ func (a *app) statusCommand() *cobra.Command {
 		Short: "Show this device's membership, lease and links",
 		Long: `Shows this device's view: its address, the accepted entry, the time left on its
 lease, and anything that needs a person. It also works while the daemon is down.
-Other users of a Linux machine see only why their connections are refused, if they are.`,
+Other users of the machine see only why their connections are refused, if they are.`,
 		Example: `  qmesh status
   qmesh status --sites
   qmesh status --json`,
@@ -42,6 +45,9 @@ Other users of a Linux machine see only why their connections are refused, if th
 					}
 				})
 			})(cmd, args)
+			if runtime.GOOS == "windows" && errors.Is(err, fs.ErrPermission) {
+				return a.guestStatus(cmd.Context())
+			}
 			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {
 				return report(a, n.Notice, func() { a.printNotice(n.Notice) })
 			}
@@ -52,6 +58,20 @@ Other users of a Linux machine see only why their connections are refused, if th
 	return a.withJSON(cmd)
 }
 
+// guestStatus also says that all is well, to a user who has no sudo to find that out with.
+func (a *app) guestStatus(ctx context.Context) error {
+	n, err := api.Visit(a.state).Notice(ctx, api.WhyQuery{})
+	if err != nil {
+		return err
+	}
+	if len(n.Warnings) > 0 {
+		return report(a, n.Notice, func() { a.printNotice(n.Notice) })
+	}
+	return report(a, api.Notice{Running: true, Member: true, Lease: api.LeaseValid, Warnings: []string{}}, func() {
+		a.printf("qmesh is running. This computer is a member of the mesh, and has a lease.")
+	})
+}
+
 func (a *app) printNotice(n api.Notice) {
 	t := newTable(a.Stdout)
 	t.row("device", n.Name)
@@ -60,7 +80,7 @@ func (a *app) printNotice(n api.Notice) {
 	}
 	t.row("warning", n.Warnings[0])
 	t.flush()
-	a.notef("The daemon's owner sees more, as with sudo.")
+	a.notef("The daemon's owner sees more, as with sudo or as an administrator.")
 }
 
 func (a *app) printStatus(s *api.Status) {

@@ -101,8 +101,8 @@ func (a *app) importCommand() *cobra.Command {
 		Short: "Take in signed objects from a file or a text message",
 		Long: `Verifies signed objects and takes in those that are new, so it doesn't matter who
 carried them. FILE is an export, text that holds removal orders in their short
-form, - for standard input, or such a short form itself. On Linux any user of the
-machine may import such a text. An export needs the daemon's owner, or sudo.`,
+form, - for standard input, or such a short form itself. On Linux and Windows any user
+of the machine may import such a text. An export needs the daemon's owner, or sudo.`,
 		Example: `  qmesh import /media/usb/clinic-a.qmesh
   qmesh import message.txt`,
 		Args: operands("FILE..."),

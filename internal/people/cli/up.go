@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/quiet"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
@@ -206,7 +207,7 @@ func serveMetrics(ctx context.Context, u *upFlags, h http.Handler, logger *slog.
 	if err == nil {
 		return serveHTTP(l, h), nil
 	}
-	if !errors.Is(err, syscall.EADDRNOTAVAIL) || u.config.Tunnel.Userspace {
+	if !errno.Is(err, syscall.EADDRNOTAVAIL) || u.config.Tunnel.Userspace {
 		return nil, err
 	}
 	logger.Warn("metrics wait until this machine has their address", "address", u.metrics)

@@ -1,0 +1,13 @@
+//go:build !windows
+
+package api
+
+import (
+	"context"
+	"net"
+)
+
+// Listen opens the way by which commands reach the daemon of a state directory.
+func Listen(dir string) (net.Listener, error) { return listenSocket(dir) }
+
+func dial(ctx context.Context, dir string) (net.Conn, error) { return dialSocket(ctx, dir) }
