@@ -1,6 +1,7 @@
 #!/bin/sh
 # Builds qmesh for each OS/ARCH given, or for all of them, into $DIST (./dist).
-# Each Linux build also becomes a .deb. It needs only Go, git and gzip.
+# Each Linux build also becomes a .deb. That needs only Go, git and gzip.
+# With wixl and msitools, windows/amd64 also becomes an MSI, which holds the wintun.dll that $WINTUN names.
 #
 #   packaging/build.sh linux/amd64
 set -eu
@@ -33,13 +34,21 @@ qmesh ($VERSION) unstable; urgency=medium
 
  -- $(sed -n 's/^maintainer: //p' packaging/deb/nfpm.yaml)  $(git log -1 --format=%cD)
 END
-{
-	echo "Go $(go env GOROOT)"
-	GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/qmesh | sort -u
-} | while read -r name dir; do
-	printf '\n== %s\n\n' "$name"
-	find "$dir/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +
-done | pack third-party
+# Prints the licences of all that is linked into the program for one system.
+licences() {
+	{
+		echo "Go $(go env GOROOT)"
+		GOOS=$1 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/qmesh | sort -u
+	} | while read -r name dir; do
+		printf '\n== %s\n\n' "$name"
+		find "$dir/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +
+	done
+}
+licences linux | pack third-party
+
+# Windows wants three small numbers. These count the minutes from 2026 to the commit.
+minutes=$(((SOURCE_DATE_EPOCH - 1767225600) / 60))
+: "${MSI_VERSION:=0.$((minutes / 65536)).$((minutes % 65536))}"
 
 for target; do
 	os=${target%/*} ARCH=${target#*/}
@@ -52,5 +61,12 @@ for target; do
 		cp "$binary" "$STAGE/qmesh"
 		go run $nfpm package --config packaging/deb/nfpm.yaml --packager deb --target "$DIST/qmesh_$ARCH.deb" >/dev/null
 		echo "$DIST/qmesh_$ARCH.deb"
+	elif [ "$target" = windows/amd64 ] && command -v wixl >/dev/null; then
+		licences windows | cat LICENSE - >"$STAGE/licences"
+		packaging/msi/build.sh "$binary" "$STAGE/licences" "$MSI_VERSION" "$DIST/qmesh_$ARCH.msi"
+		echo "$DIST/qmesh_$ARCH.msi"
+		[ -n "${WINTUN:-}" ] || echo "WINTUN names no wintun.dll, so the MSI has none: see docs/windows.md" >&2
+	elif [ "$target" = windows/amd64 ]; then
+		echo "There is no MSI, since wixl is not installed" >&2
 	fi
 done
