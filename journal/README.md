@@ -77,6 +77,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [same-numbers](same-numbers.md) | How does one server reach 192.168.1.50 at 140 clinics, and never the wrong one? |
 | [whose-clock](whose-clock.md) | Whose clock ends a locum's access, when any may be wrong and some may lie? |
 | [phones-and-gateways](phones-and-gateways.md) | How does a phone whose settings nobody can change find its gateway, and then a new one? |
+| [standby-gateway](standby-gateway.md) | How do a LAN, two gateways and every remote member agree on who carries a subnet, with no server? |
 | [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
 | [extra-handshakes](extra-handshakes.md) | Why did busy machines make handshakes that nobody needed? |
 | [crashes-under-overload](crashes-under-overload.md) | Why did one daemon in a thousand end, and only on a starved machine? |

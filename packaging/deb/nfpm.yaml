@@ -12,7 +12,7 @@ description: |
   admins signs each change of membership, and every device verifies it.
 depends: [adduser, init-system-helpers (>= 1.54)]
 recommends: [ca-certificates]
-suggests: [systemd-resolved, polkitd]
+suggests: [systemd-resolved, polkitd, keepalived]
 umask: 0o022
 contents:
   - {src: "${STAGE}/qmesh", dst: /usr/bin/qmesh, expand: true}
@@ -25,6 +25,7 @@ contents:
   # The guards stand for as long as the package is installed, even if the daemon is disabled.
   - {src: ../qmesh-guard.service, dst: /lib/systemd/system/sysinit.target.wants/qmesh-guard.service, type: symlink}
   - {src: ../qmesh-guard-watch.service, dst: /lib/systemd/system/multi-user.target.wants/qmesh-guard-watch.service, type: symlink}
+  - {src: packaging/deb/qmesh-failover.service, dst: /lib/systemd/system/qmesh-failover.service}
   - {src: packaging/deb/qmesh-desk.service, dst: /lib/systemd/system/qmesh-desk.service}
   - {src: "${STAGE}/signer/*", dst: /usr/share/qmesh/signer/, expand: true}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}

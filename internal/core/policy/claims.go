@@ -60,7 +60,7 @@ func (l *Layout) recall(last *Layout) {
 	if last.Roster == nil {
 		return
 	}
-	for _, phone := range l.Phones(l.Self) {
+	for _, phone := range l.Phones(l.Principal) {
 		was, ok := last.Roster.Member(phone.Key)
 		if ok && !slices.Contains(m.Moved, phone.Addr) && viewpoint(last.Roster, was).Networks[0] != viewpoint(l.Roster, phone).Networks[0] {
 			m.Moved = append(m.Moved, phone.Addr)
@@ -142,7 +142,8 @@ func (l *Layout) claim(o outlook, memory Memory) {
 	for _, c := range all {
 		v := c.Member.Vacate(c.Hosts)
 		allowed := l.contest.holds(c)
-		if !allowed && !c.Member.Shares(o.me) && (moved || !slices.ContainsFunc(memory.Subnets, v.Same)) {
+		remembered := func(old roster.Vacancy) bool { return old.Same(v) || old.Subnet == v.Subnet && old.FilledBy(c.Member) }
+		if !allowed && !c.Member.Shares(o.me) && (moved || !slices.ContainsFunc(memory.Subnets, remembered)) {
 			continue
 		}
 		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, v)

@@ -98,8 +98,8 @@ func (f *flow) callsOtherwise(h *header) bool {
 
 // doubts reports whether this device, or a machine behind it, calls an end by a plain address that has meant another machine too.
 func (p *Pass) doubts(h *header, address [4]byte, called, caller End) bool {
-	plain := called.Routed() && addr(address) == called.Hosts.Addr() && (called.Member.Key != p.view.Self || h.alias == [4]byte{})
-	return plain && viewpoint(p.layout.Roster, caller.Member).Key == p.view.Self && p.layout.Memory.doubts(addr(address), caller.Member)
+	plain := called.Routed() && addr(address) == called.Hosts.Addr() && (!p.layout.Holds(called) || h.alias == [4]byte{})
+	return plain && MayCarry(p.layout.Roster, p.view.Self, caller) && p.layout.Memory.doubts(addr(address), caller.Member)
 }
 
 // guessesAgain takes the first answer to a routed machine whose connection has no note. A reset under the address
@@ -131,7 +131,7 @@ func (p *Pass) continues(key tuple, f *flow, opener, other End) bool {
 
 // orphaned reports whether one end of a connection died with the last daemon.
 func (p *Pass) orphaned(f *flow, opener, other End) bool {
-	return f.outlivedStack && (opener.Member.Key == p.view.Self || other.Member.Key == p.view.Self)
+	return f.outlivedStack && (p.layout.Holds(opener) || p.layout.Holds(other))
 }
 
 // over reports whether a connection cannot go on, even after a renewal.
@@ -145,7 +145,7 @@ func (p *Pass) over(key tuple, f *flow) bool {
 		return p.flow(key, opener, other) != nil && !f.allowed
 	}
 	gone := func(a [4]byte, e End) bool {
-		return (e.Member == nil || e.Member.Key != p.view.Self) && p.Gone(addr(a)) != ""
+		return !p.layout.Holds(e) && p.Gone(addr(a)) != ""
 	}
 	return gone(key.src, opener) || gone(key.dst, other)
 }
@@ -175,11 +175,11 @@ func (g *Gate) Lent(local, remote netip.AddrPort) {
 
 // stranded reports whether a segment that was refused for its addresses, or for a lapse, belongs to a connection that is over.
 func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
-	cutOff := from.Member.Key != p.view.Self && p.Holder(addr(h.src)) != ""
+	cutOff := !p.layout.Holds(from) && p.Holder(addr(h.src)) != ""
 	if h.role == opening || h.role == stateless || cutOff {
 		return false
 	}
-	if to, _, ok := p.layout.Locate(addr(h.dst)); ok && to.Member.Key == p.view.Self {
+	if to, _, ok := p.layout.Locate(addr(h.dst)); ok && p.layout.Holds(to) {
 		h.dst = to.Hosts.Addr().As4()
 	}
 	p.gate.mu.Lock()
@@ -230,7 +230,11 @@ func (p *Pass) Ended() (resets []Reset) {
 	}
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
+	aside := p.standsAside()
 	for key, f := range p.gate.table.flows {
+		if f.mirrored && aside { // the partner tells them
+			continue
+		}
 		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !p.over(key, f) {
 			continue
 		}
@@ -287,7 +291,7 @@ func (f *flow) untold() bool {
 func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {
 	if end.expects.Load() == 0 {
 		at, via, _, refusal := p.place(address)
-		here := at.Member != nil && at.Member.Key == p.view.Self // even if this device is shut out
+		here := p.layout.Holds(at) // even if this device is shut out
 		if refusal != "" && !here || holder(at) != heldBy {
 			return false
 		}

@@ -28,7 +28,8 @@ type Explanation struct {
 	Carriers []wire.Key
 
 	// own is this device's layout, which remembers the subnets of removed gateways.
-	own *Layout
+	own     *Layout
+	leaders leaders
 }
 
 // Crosses reports whether a daemon carries the flow.
@@ -50,7 +51,8 @@ func (e *Explanation) add(topic string, ok bool, format string, args ...any) boo
 // Explain checks a flow as the gate would. The ends are names, keys or addresses.
 // With no proto it asks about TCP if there is a port, and otherwise about any traffic.
 func (g *Gate) Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
-	e := Explanation{own: g.Layout(v)}
+	pass := g.Begin(v, now)
+	e := Explanation{own: pass.layout, leaders: pass.leaders}
 	if v.Roster.Len() == 0 {
 		e.add("membership", false, "this device holds no log yet: the admins have not added it, or it is in touch with no other device")
 		return e
@@ -134,7 +136,7 @@ func (e *Explanation) member(v *view.View, now clock.Time, name, other string) (
 	if nowhere != "" {
 		return end, e.add(topic, false, "%s", nowhere)
 	}
-	via, refusal := carrier(v, now, end)
+	via, refusal := e.leaders.carrier(v, now, end)
 	switch {
 	case refusal == ErrQuarantined:
 		return end, e.add(topic, false, "%s is in quarantine while its removal waits", end.Member.Name)
@@ -151,7 +153,12 @@ func (e *Explanation) member(v *view.View, now clock.Time, name, other string) (
 	if len(end.Member.Tags) > 0 && !end.Routed() {
 		text += ", tagged " + strings.Join(end.Member.Tags, ", ")
 	}
-	if end.Member.Phone() {
+	switch standby, paired := v.Roster.Standby(end.Gateway()); {
+	case paired && via == standby:
+		text += ", through the standby " + via.Name
+	case paired:
+		text += fmt.Sprintf(", through %s, with %s standing by", via.Name, standby.Name)
+	case end.Member.Phone():
 		text += ", through " + via.Name
 	}
 	if end.Member.Expires != 0 {
@@ -204,8 +211,8 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 
 func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
 	const topic = "lease"
-	near, _ := carrier(v, now, from)
-	far, _ := carrier(v, now, to)
+	near, _ := e.leaders.carrier(v, now, from)
+	far, _ := e.leaders.carrier(v, now, to)
 	e.Carriers = slices.Compact([]wire.Key{near.Key, far.Key})
 	switch {
 	case !e.Crosses(v.Self): // each device holds its own lease
@@ -215,7 +222,7 @@ func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
 		e.add(topic, false, "this device has just started or woken, and opens no tunnel until it has synced")
 	case v.Leased(now):
 		e.add(topic, true, "this device's lease is valid")
-	case lapseAllows(v, now, from, to):
+	case e.leaders.lapseAllows(v, now, from, to):
 		e.add(topic, true, "this device has no lease, but a tunnel between a voucher and a member of its network stays open")
 	default:
 		e.add(topic, false, "this device has no lease, so it keeps only tunnels between a voucher and the members of its networks, and forwards nothing")

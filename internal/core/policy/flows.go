@@ -38,6 +38,8 @@ type flow struct {
 	closed            [2]bool // by the opener, and by the other end
 	// resumed is set if it is known from a note, and a later one may have been lost.
 	resumed bool
+	// mirrored is set if that note is a partner's.
+	mirrored bool
 	// guessed is set while alias may not be the address by which the other end called.
 	guessed bool
 	// notedSilent is set while its last note has it fall silent, so that the next gate would forget it early.
@@ -81,7 +83,8 @@ type flowTable struct {
 	counts    map[[4]byte]int
 	fragments map[fragmentKey]fragmented
 	nextSweep time.Duration
-	diary     diary
+	// diary is read for the disk, and mirror for a partner.
+	diary, mirror diary
 }
 
 type fragmentKey struct {
@@ -176,7 +179,7 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 		if reply {
 			key = key.reverse()
 		}
-		p.gate.table.diary.note(f.opening(key, p.now.Boot))
+		p.gate.table.note(f.opening(key, p.now.Boot))
 	}
 	return ""
 }
@@ -220,7 +223,7 @@ func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {
 	if len(t.flows) < MaxFlows && t.counts[f.opener] < MaxMemberFlows {
 		t.flows[key] = f
 		if t.counts[f.opener]++; f.certain {
-			t.diary.note(f.opening(key, now))
+			t.note(f.opening(key, now))
 		}
 	}
 }
@@ -249,8 +252,12 @@ func (t *flowTable) remove(key tuple) {
 		return
 	}
 	delete(t.flows, key)
-	if t.counts[f.opener]--; t.counts[f.opener] == 0 {
-		delete(t.counts, f.opener)
+	t.uncount(f.opener)
+}
+
+func (t *flowTable) uncount(opener [4]byte) {
+	if t.counts[opener]--; t.counts[opener] == 0 {
+		delete(t.counts, opener)
 	}
 }
 

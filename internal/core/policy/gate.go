@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"sync"
@@ -19,6 +20,7 @@ type Gate struct {
 	mu         sync.Mutex
 	layout     *Layout
 	generation uint32
+	leaders    leaders
 	table      flowTable
 	// ownStack is set by Resume, and stackEnding by EndStack.
 	ownStack, stackEnding bool
@@ -39,6 +41,7 @@ type Pass struct {
 	now        clock.Time
 	layout     *Layout
 	generation uint32
+	leaders    leaders
 
 	// A batch mostly repeats one flow, and such a run is judged once.
 	last        header
@@ -63,6 +66,8 @@ type Verdict struct {
 	// Source and Target are the prefixes by which From and To hold the packet's addresses.
 	// The caller must know that the packet did come through From's tunnel.
 	Source, Target netip.Prefix
+	// Pair is the gateway of the end that lies beyond another daemon, if that gateway has a standby, and this device is neither.
+	Pair wire.Key
 
 	translation translation
 }
@@ -75,10 +80,13 @@ func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.layout.Roster != v.Roster {
+		if g.layout.Roster != nil {
+			g.table.followPromotions(g.layout.Roster, v.Roster)
+		}
 		g.layout = g.layout.next(v)
 		g.generation++
 	}
-	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}
+	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders}
 }
 
 // An Origin checks where a packet really came from, given where the log says that its source lies.
@@ -115,7 +123,7 @@ func (p *Pass) Until(packet []byte) time.Duration {
 	h, _ := parse(packet)
 	from, _, _, _ := p.place(h.src)
 	to, _, _, _ := p.place(h.dst)
-	if lapseAllows(p.view, p.now, from, to) {
+	if p.leaders.lapseAllows(p.view, p.now, from, to) {
 		return math.MaxInt64
 	}
 	return p.view.LeaseEnd
@@ -152,12 +160,19 @@ func (p *Pass) route(src, dst [4]byte, origin Origin) (verdict Verdict, from, to
 	if to, verdict.To, verdict.Target, verdict.Refusal = p.place(dst); verdict.Refusal != "" {
 		return verdict, from, to
 	}
+	if !origin(verdict.From, verdict.Source) {
+		partner, ok := p.otherCarrier(from, verdict.From)
+		if !ok || !origin(partner, verdict.Source) {
+			verdict.Refusal = ErrSpoofed
+			return verdict, from, to
+		}
+		verdict.From = partner
+	}
+	verdict.Pair = cmp.Or(p.pairBeyond(from, verdict.From), p.pairBeyond(to, verdict.To))
 	switch {
-	case !origin(verdict.From, verdict.Source):
-		verdict.Refusal = ErrSpoofed
 	case verdict.From == verdict.To, remote(verdict.From) && remote(verdict.To):
 		verdict.Refusal = ErrTransit
-	case !p.view.Leased(p.now) && !lapseAllows(p.view, p.now, from, to):
+	case !p.view.Leased(p.now) && !p.leaders.lapseAllows(p.view, p.now, from, to):
 		verdict.Refusal = ErrLapsed
 	}
 	return verdict, from, to
@@ -171,7 +186,7 @@ func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal
 	if !ok {
 		return end, nil, prefix, p.layout.whyNowhere(addr(a))
 	}
-	via, refusal := neighbour(p.view, p.now, end)
+	via, refusal := p.leaders.neighbour(p.view, p.now, end)
 	return end, via, prefix, refusal
 }
 
@@ -200,7 +215,7 @@ func (p *Pass) related(h *header, packet []byte, from, to End) wire.Refusal {
 	}
 	quoted.src = h.dst
 	target, _, _, refusal := p.place(quoted.dst)
-	if refusal != "" || target.Member != from.Member && (target.Member.Via != from.Member.Key || from.Routed()) {
+	if refusal != "" || target.Member != from.Member && (!MayCarry(p.view.Roster, from.Member.Key, target) || from.Routed()) {
 		return ErrUnrelated
 	}
 	for _, f := range []*flow{p.flow(quoted.tuple, to, target), p.flow(quoted.reverse(), target, to)} {

@@ -16,6 +16,8 @@ import (
 type Layout struct {
 	Roster *roster.Roster
 	Self   wire.Key
+	// Principal is the gateway that this device stands by for, or else Self.
+	Principal wire.Key
 	// Ranges are the overlay ranges that hold this device or a member that it has any business with.
 	Ranges []netip.Prefix
 	// Routes are the subnets that this device serves or reaches by their plain addresses. No two gateways' overlap.
@@ -43,10 +45,10 @@ func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout
 
 // Layout lays r out for the device self.
 func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self, Memory: memory, contest: &contest{}}
+	l := &Layout{Roster: r, Self: self, Principal: self, Memory: memory, contest: &contest{}}
 	if me, ok := r.Member(self); ok {
 		o := newOutlook(r, me)
-		l.Ranges = o.ranges()
+		l.Principal, l.Ranges = o.principal.Key, o.ranges()
 		l.claim(o, memory)
 	}
 	return l
@@ -54,8 +56,9 @@ func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
 
 // An outlook is whom one device may have business with.
 type outlook struct {
-	r  *roster.Roster
-	me *roster.Member
+	r *roster.Roster
+	// principal is the gateway that me stands by for, or else me.
+	me, principal *roster.Member
 	// local holds the device, its subnets and its phones.
 	local []End
 	// near holds their networks, and those that a rule connects with one.
@@ -63,11 +66,11 @@ type outlook struct {
 }
 
 func newOutlook(r *roster.Roster, me *roster.Member) outlook {
-	o := outlook{r: r, me: me, local: []End{Own(me)}}
-	for _, route := range me.Routes {
-		o.local = append(o.local, End{me, route})
+	o := outlook{r: r, me: me, principal: r.Principal(me), local: []End{Own(me)}}
+	for _, route := range o.principal.Routes {
+		o.local = append(o.local, End{o.principal, route})
 	}
-	for _, phone := range r.Phones(me.Key) {
+	for _, phone := range r.Phones(o.principal.Key) {
 		o.local = append(o.local, Own(phone))
 	}
 	mine := map[string]bool{}
@@ -101,7 +104,7 @@ func (o outlook) isNear(m *roster.Member) bool {
 
 // touches reports whether the device serves a subnet, or a rule allows some flow with it.
 func (o outlook) touches(subnet End) bool {
-	return subnet.Member == o.me || o.isNear(subnet.Member) && slices.ContainsFunc(o.local, func(e End) bool { return Touches(o.r, e, subnet) })
+	return subnet.Member == o.principal || o.isNear(subnet.Member) && slices.ContainsFunc(o.local, func(e End) bool { return Touches(o.r, e, subnet) })
 }
 
 // ranges judges by network, not by member, so that it is quick and seldom changes.

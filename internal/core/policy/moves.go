@@ -107,7 +107,7 @@ func newSurvey(r *roster.Roster) survey {
 
 // kind is equal for devices that no rule can tell apart.
 func (s survey) kind(m *roster.Member) string {
-	if s.named[m.Key] || len(m.Routes)+len(s.r.Phones(m.Key)) > 0 {
+	if s.named[m.Key] || m.IsStandby() || len(m.Routes)+len(s.r.Phones(m.Key)) > 0 {
 		return m.Name
 	}
 	return fmt.Sprint(m.Networks, m.Tags)

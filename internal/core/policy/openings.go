@@ -9,6 +9,7 @@ import (
 
 // An Opening says how a TCP connection began. It has a fixed size.
 type Opening struct {
+	_ struct{} `cbor:",toarray"`
 	// Key holds the opener's address and the other end's, and then their ports.
 	Key [12]byte
 	// Holders are the members that had those addresses, and Alias is as in a flow.
@@ -76,10 +77,18 @@ func (d *diary) note(o Opening) {
 	if d.wake == nil {
 		return
 	}
-	if d.overrun = len(d.unread) == maxUnread; !d.overrun {
+	if d.overrun = d.overrun || len(d.unread) == maxUnread; !d.overrun {
 		d.unread = append(d.unread, o)
 	}
 	d.wake()
+}
+
+// rewrite has every note made afresh.
+func (d *diary) rewrite() {
+	if d.wake != nil {
+		d.overrun = true
+		d.wake()
+	}
 }
 
 // Resume takes up the connections of an earlier gate's notes, given in order. From then on
@@ -89,18 +98,24 @@ func (g *Gate) Resume(notes []Opening, ownStack bool, now time.Duration, wake fu
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range notes {
-		f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, resumed: true, ends: new([2]talker), expires: now + otherIdle}
-		f.notedSilent, f.outlivedStack = o.Silent > 0, ownStack
-		switch o.Stage {
-		case established:
-			f.answered, f.expires = true, now+tcpIdle-time.Duration(o.Silent)*time.Second
-		case finished:
-			f.answered, f.closed = true, both
-		case unanswered:
-		}
+		f := o.flow(now)
+		f.outlivedStack = ownStack
 		g.table.insert(o.tuple(), f, now)
 	}
 	g.ownStack, g.table.diary.wake = ownStack, wake
+}
+
+func (o Opening) flow(now time.Duration) *flow {
+	f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, resumed: true, ends: new([2]talker), expires: now + otherIdle}
+	f.notedSilent = o.Silent > 0
+	switch o.Stage {
+	case established:
+		f.answered, f.expires = true, now+tcpIdle-time.Duration(o.Silent)*time.Second
+	case finished:
+		f.answered, f.closed = true, both
+	case unanswered:
+	}
+	return f
 }
 
 // EndStack comes before a daemon aborts its own stack's connections. Their notes stay as they are, as if it had been killed.
@@ -115,13 +130,21 @@ func (g *Gate) EndStack() {
 func (g *Gate) Notes(afresh bool, now time.Duration) (notes []Opening, whole bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	d := &g.table.diary
+	return g.table.read(&g.table.diary, afresh, now)
+}
+
+func (t *flowTable) note(o Opening) {
+	t.diary.note(o)
+	t.mirror.note(o)
+}
+
+func (t *flowTable) read(d *diary, afresh bool, now time.Duration) (notes []Opening, whole bool) {
 	notes, whole = d.unread, afresh || d.overrun
 	if d.unread, d.overrun = nil, false; !whole {
 		return notes, false
 	}
 	notes = nil
-	for key, f := range g.table.flows {
+	for key, f := range t.flows {
 		if f.certain && now < f.expires {
 			notes = append(notes, f.opening(key, now))
 		}

@@ -34,7 +34,7 @@ func Tunnel(v *view.View, now clock.Time, peer wire.Key) wire.Refusal {
 		return wire.ErrBarred
 	case !ok:
 		return ErrNotMember
-	case m == self, m.Phone() && m.Via != self.Key:
+	case m == self, m.Phone() && m.Via != v.Roster.Principal(self).Key:
 		return ErrTransit
 	case v.IsSuspended(peer), v.IsSuspended(v.Self):
 		return ErrQuarantined
@@ -53,50 +53,74 @@ func outlastsLease(v *view.View, now clock.Time, self, other *roster.Member) boo
 	return v.Settled(now) && self.Shares(other) && (v.IsVoucher(other.Key) || v.IsVoucher(self.Key))
 }
 
+// Standing says why a member may not send or receive anything now, or "".
+func Standing(v *view.View, now clock.Time, m *roster.Member) wire.Refusal {
+	switch _, barred := v.Barred[m.Key]; {
+	case barred:
+		return wire.ErrBarred
+	case v.IsSuspended(m.Key):
+		return ErrQuarantined
+	case v.Expired(m, now):
+		return ErrExpired
+	}
+	return ""
+}
+
 // carrier returns the daemon that sends and receives for an end.
-func carrier(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
-	if _, barred := v.Barred[e.Member.Key]; barred {
-		return nil, wire.ErrBarred
+func (l leaders) carrier(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
+	if e.Routed() {
+		return l.leader(v, now, e.Member)
 	}
-	if v.IsSuspended(e.Member.Key) {
-		return nil, ErrQuarantined
-	}
-	if v.Expired(e.Member, now) {
-		return nil, ErrExpired
+	if refusal := Standing(v, now, e.Member); refusal != "" {
+		return nil, refusal
 	}
 	if !e.Member.Phone() {
 		return e.Member, ""
 	}
-	gateway, ok := v.Member(e.Member.Via)
+	gateway, ok := v.Roster.Member(e.Member.Via)
 	if !ok {
 		return nil, ErrNoGateway
 	}
-	if v.Expired(gateway, now) {
-		return nil, ErrExpired
+	leader, refusal := l.leader(v, now, gateway)
+	if refusal == wire.ErrBarred {
+		return nil, ErrNoGateway
+	}
+	return leader, refusal
+}
+
+// leader returns the one of a gateway and its standby that carries its subnets and phones. One that is shut out never does.
+func (l leaders) leader(v *view.View, now clock.Time, gateway *roster.Member) (*roster.Member, wire.Refusal) {
+	refusal := Standing(v, now, gateway)
+	standby, paired := v.Roster.Standby(gateway.Key)
+	switch {
+	case paired && (refusal != "" || l[gateway.Key] == standby.Key) && Standing(v, now, standby) == "":
+		return standby, ""
+	case refusal != "":
+		return nil, refusal
 	}
 	return gateway, ""
 }
 
 // neighbour returns the tunnel through which this device reaches an end, or nil
-// if the end is this device or lies in one of its subnets.
-func neighbour(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
-	via, refusal := carrier(v, now, e)
+// if the end is this device or lies in a subnet that it carries.
+func (l leaders) neighbour(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
+	via, refusal := l.carrier(v, now, e)
 	switch {
-	case refusal != "", e.Member.Key == v.Self:
-		return nil, refusal
-	case via.Key == v.Self:
+	case refusal != "", via.Key != v.Self:
+		return via, refusal
+	case e.Member.Phone():
 		return e.Member, ""
 	}
-	return via, ""
+	return nil, ""
 }
 
 // lapseAllows reports whether a packet may pass with no lease: only between
 // this device itself and a neighbour itself, so that nothing is forwarded.
-func lapseAllows(v *view.View, now clock.Time, a, b End) bool {
+func (l leaders) lapseAllows(v *view.View, now clock.Time, a, b End) bool {
 	if b.Member.Key == v.Self {
 		a, b = b, a
 	}
-	if a.Member.Key != v.Self || a.Routed() || b.Routed() || b.Member.Phone() && b.Member.Via != v.Self {
+	if via, _ := l.neighbour(v, now, b); a.Member.Key != v.Self || a.Routed() || b.Routed() || via != b.Member {
 		return false
 	}
 	return outlastsLease(v, now, a.Member, b.Member)

@@ -59,6 +59,7 @@ type draft struct {
 func (d *draft) apply(c *Change, parent *Authority) {
 	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
 	c = d.merge(c)
+	defer d.reportUnlike(d.pairs, c)
 	for _, edit := range c.Networks {
 		part := NetworkEdit{Name: edit.Name, Range: edit.Range, Rules: edit.Rules}
 		d.note(fmt.Sprintf("network %.70q", edit.Name), Change{Networks: []NetworkEdit{part}}, d.editNetwork(edit))

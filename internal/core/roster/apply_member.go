@@ -3,8 +3,10 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -19,6 +21,7 @@ func (d *draft) add(m Member) error {
 	case d.Len() >= MaxMembers:
 		return fmt.Errorf("%w: more than %d members", ErrLimit, MaxMembers)
 	}
+	m.StandsBy, m.Shared = wire.Key{}, nil
 	if err := d.admit(&m); err != nil {
 		return err
 	}
@@ -48,6 +51,8 @@ func (d *draft) admit(m *Member) error {
 	orphan := d.Format() >= 2 && removedByKey.has(&d.removed, m.Via)
 	if gateway, ok := d.Member(m.Via); m.Phone() && !orphan && (!ok || gateway.Phone()) {
 		return fmt.Errorf("%w: the phone's gateway", ErrNotMember)
+	} else if ok && gateway.IsStandby() {
+		return fmt.Errorf("%w: %s is a standby, so put the phone behind %s", ErrInvalid, gateway.Name, d.Label(gateway.StandsBy))
 	}
 	for _, route := range m.Routes {
 		if err := d.checkFree(route, func(o *Member) bool { return o.Key != m.Key && o.Shares(m) }); err != nil {
@@ -65,13 +70,30 @@ func (d *draft) edit(edit MemberEdit) error {
 	m := *old
 	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
 	m.Tags = amend(m.Tags, edit.Untag, edit.Tag)
-	m.Routes = amend(m.Routes, edit.DropRoutes, edit.AddRoutes)
+	m.Routes = amend(m.Routes, edit.DropRoutes, edit.ownRoutes())
+	m.Shared = lists.Filter(m.Shared, m.Routing)
+	if len(edit.DropRoutes) > 0 {
+		m.StandsBy = wire.Key{}
+	}
 	m.Via, m.Expires = cmp.Or(edit.Via, m.Via), m.Expires.after(edit.Expires)
 	if err := d.admit(&m); err != nil {
 		return err
 	}
-	d.put(old, &m)
+	if edit.Standby != nil && len(edit.AddRoutes) > 0 {
+		return d.pair(old, m, *edit.Standby, edit.AddRoutes)
+	}
+	if d.put(old, &m); len(m.Routes) == 0 {
+		d.setStandsBy(m.Key, wire.Key{})
+	}
 	return nil
+}
+
+// ownRoutes returns the routes that an edit gives the member itself.
+func (e *MemberEdit) ownRoutes() []netip.Prefix {
+	if e.Standby != nil {
+		return nil
+	}
+	return e.AddRoutes
 }
 
 // amend returns a list without some values and then with others. It takes linear time, since a proposer chooses the lists.
@@ -104,10 +126,14 @@ func (d *draft) remove(key wire.Key) error {
 	gone := Removed{Key: key}
 	if m, ok := d.Member(key); ok {
 		gone.Name = m.Name
-		if place, _ := d.Place(key); d.Format() >= 2 {
+		place, _ := d.Place(key)
+		if d.Format() >= 2 {
 			d.keepPlace(place)
 		}
-		d.put(m)
+		standby, paired := d.Standby(key)
+		if d.put(m); paired {
+			d.promote(standby, place)
+		}
 		if d.Format() >= 2 && !m.Phone() {
 			d.bar(Removed{Key: PhoneKey(m.Tunnel), Name: tunnelPrefix + m.Name})
 		}
@@ -147,5 +173,6 @@ func (d *draft) put(old *Member, next ...*Member) {
 	byName.set(&d.names, old.Name, next...)
 	byAddr.set(&d.addrs, old.Addr, next...)
 	byTunnel.set(&d.tunnels, old.Tunnel, next...)
+	d.followPairs(old, next...)
 	d.dirty[SettingsPart+1+old.Key[0]%shards] = true
 }

@@ -132,6 +132,8 @@ type MemberEdit struct {
 	Via wire.Key `cbor:"8,keyasint,omitzero"`
 	// Expires, unless it is 0, replaces the member's.
 	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	// Standby makes the member stand by for AddRoutes. Any DropRoutes ends that.
+	Standby *Pairing `cbor:"10,keyasint,omitempty" json:",omitempty"`
 }
 
 // MaxReason is the most bytes that the tool signs as a reason, and that it shows of one.
@@ -156,6 +158,9 @@ func (c *Change) Names() []wire.Key {
 	keys := slices.Clone(c.AddVouchers)
 	for _, e := range c.Edit {
 		keys = append(keys, e.Key, e.Via)
+		if e.Standby != nil {
+			keys = append(keys, e.Standby.Gateway)
+		}
 	}
 	for _, m := range c.Add {
 		keys = append(keys, m.Via)

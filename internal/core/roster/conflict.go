@@ -149,6 +149,10 @@ func (r *Roster) claims(c *Change) map[string]bool {
 		only(len(e.Leave)+len(e.Join) > 0, len(e.Leave) > 0, "networks", e.Key)
 		only(len(e.DropRoutes)+len(e.AddRoutes) > 0 || member && len(m.Routes) > 0 && len(e.Join) > 0, true, "subnets")
 		only(len(e.AddRoutes) > 0, true, "networks", e.Key)
+		if e.Standby != nil {
+			claim(true, "device", e.Standby.Gateway)
+			claim(true, "device", e.Key)
+		}
 		for _, tag := range slices.Concat(e.Untag, e.Tag) {
 			claim(slices.Contains(e.Untag, tag), "tag", e.Key, tag)
 		}
@@ -192,5 +196,6 @@ func (r *Roster) grantsAll(o *Roster) bool {
 
 func (m *Member) hasAll(o *Member) bool {
 	lacking := len(amend(o.Networks, m.Networks, nil)) + len(amend(o.Tags, m.Tags, nil)) + len(amend(o.Routes, m.Routes, nil))
-	return lacking == 0 && m.Name == o.Name && m.Via == o.Via && m.Expires == o.Expires
+	sameGateway := m.Via == o.Via && m.StandsBy == o.StandsBy
+	return lacking == 0 && m.Name == o.Name && sameGateway && m.Expires == o.Expires
 }

@@ -55,6 +55,11 @@ func (d *memberDecoder) member(r *wire.Reader) *Member {
 		case 9:
 			m.Expires = Expiry(r.Uint())
 			r.Require(m.Expires != 0)
+		case 10:
+			r.Bytes(m.StandsBy[:])
+			r.Require(m.IsStandby())
+		case 11:
+			m.Shared = addresses(r)
 		default:
 			r.Require(false)
 		}
@@ -82,6 +87,17 @@ func (d *memberDecoder) names(r *wire.Reader) []string {
 		d.lists[string(encoded)] = list
 	}
 	return list
+}
+
+func addresses(r *wire.Reader) []netip.Addr {
+	var address [4]byte
+	all := make([]netip.Addr, r.Array(len(address)))
+	r.Require(len(all) > 0)
+	for i := range all {
+		r.Bytes(address[:])
+		all[i] = netip.AddrFrom4(address)
+	}
+	return all
 }
 
 func routes(r *wire.Reader) []netip.Prefix {

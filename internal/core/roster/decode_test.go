@@ -15,6 +15,7 @@ func everyField() []*Member {
 	plain := Member{Key: wire.Key{1}, Tunnel: wire.TunnelKey{2}, Name: "a", Addr: netip.MustParseAddr("100.96.0.2"), Networks: []string{"x"}}
 	full := plain
 	full.Name, full.Networks, full.Tags, full.Via = strings.Repeat("n", MaxName), []string{"x", "y"}, []string{"x"}, wire.Key{3}
+	full.StandsBy, full.Shared = wire.Key{4}, []netip.Addr{netip.MustParseAddr("10.0.0.2")}
 	full.Expires = 1_800_000_000
 	full.Routes = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("192.168.1.1/32")}
 	return []*Member{&plain, &full}

@@ -49,6 +49,10 @@ type Member struct {
 	Routes []netip.Prefix `cbor:"8,keyasint,omitempty"`
 	// Expires ends its tunnels. It stays in the log, so that an edit can give them back.
 	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	// StandsBy is the gateway whose subnets and phones this device can carry too. Only an edit sets it, or Shared.
+	StandsBy wire.Key `cbor:"10,keyasint,omitzero" json:",omitzero"`
+	// Shared are the addresses in a gateway's subnets that move between it and its standby.
+	Shared []netip.Addr `cbor:"11,keyasint,omitempty" json:",omitempty"`
 
 	digest wire.Hash
 }
@@ -119,6 +123,9 @@ func (m *Member) check() error {
 	}
 	if m.Phone() && (m.Key != PhoneKey(m.Tunnel) || len(m.Routes) > 0) {
 		return fmt.Errorf("%w: a phone is named by its WireGuard key, and has no routes", ErrInvalid)
+	}
+	if m.IsStandby() && len(m.Routes) > 0 {
+		return fmt.Errorf("%w: a standby carries its gateway's routes and has none of its own, so give the route to the gateway", ErrInvalid)
 	}
 	for _, route := range m.Routes {
 		if err := checkPrefix(route); err != nil {

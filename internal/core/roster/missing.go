@@ -18,8 +18,8 @@ func (c *Change) Missing(absent map[wire.Key]bool) Change {
 		switch {
 		case absent[e.Key], absent[e.Via] && c.Seen == 0:
 			part.Edit = append(part.Edit, e)
-		case absent[e.Via]: // editMember has taken away all the same
-			part.Edit = append(part.Edit, MemberEdit{Key: e.Key, Join: e.Join, Tag: e.Tag, AddRoutes: e.AddRoutes, Via: e.Via})
+		case absent[e.Via], e.Standby != nil && absent[e.Standby.Gateway]: // editMember has taken away all the same
+			part.Edit = append(part.Edit, MemberEdit{Key: e.Key, Join: e.Join, Tag: e.Tag, AddRoutes: e.AddRoutes, Via: e.Via, Standby: e.Standby})
 		}
 	}
 	return part

@@ -181,9 +181,13 @@ func (a *Assembly) Roster() (*Roster, error) {
 		return nil, fmt.Errorf("%w: no change could have made this roster", wire.ErrMalformed)
 	}
 	var phones []*Member
+	r.pairs = map[wire.Key]pair{}
 	for m := range r.Members() {
 		if len(m.Routes) > 0 {
 			r.routers = append(r.routers, m)
+		}
+		if m.IsStandby() {
+			r.pairs[m.StandsBy] = r.pairOf(m)
 		}
 		if m.Phone() {
 			phones = append(phones, m)

@@ -37,13 +37,13 @@ func (q Quarantine) Compare(o Quarantine) int {
 func (r *Roster) Quarantine() Quarantine { return r.settings.Quarantine }
 
 // MaySuspend reports whether the quarantine applies to a key. It never does to a
-// gateway, on which other devices depend: a voucher, or a member with phones or routes.
+// gateway, on which other devices depend: a voucher, a standby, or a member with phones or routes.
 func (r *Roster) MaySuspend(key wire.Key) bool {
 	m, ok := r.Member(key)
 	if !ok {
 		return false
 	}
-	gateway := r.Authority().IsVoucher(key) || len(m.Routes)+len(r.Phones(key)) > 0
+	gateway := r.Authority().IsVoucher(key) || m.IsStandby() || len(m.Routes)+len(r.Phones(key)) > 0
 	return !gateway && slices.ContainsFunc(m.Tags, func(tag string) bool { return slices.Contains(r.Quarantine().Tags, tag) })
 }
 

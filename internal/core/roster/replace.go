@@ -23,12 +23,20 @@ type Place struct {
 	// Successor is the device that has taken the place, which then holds nothing else.
 	Successor wire.Key `cbor:"7,keyasint,omitzero"`
 	Expires   Expiry   `cbor:"8,keyasint,omitempty" json:",omitempty"`
+	// StandsBy is the gateway that a replacement will stand by for.
+	StandsBy wire.Key     `cbor:"9,keyasint,omitzero" json:",omitzero"`
+	Shared   []netip.Addr `cbor:"10,keyasint,omitempty" json:",omitempty"`
+	// Promoted is the standby that has taken the routes and phones, which a successor then does not get.
+	Promoted wire.Key `cbor:"11,keyasint,omitzero" json:",omitzero"`
 }
 
 // Place returns what a member has, or what one of the latest removed devices had.
 func (r *Roster) Place(key wire.Key) (Place, bool) {
 	if m, ok := r.Member(key); ok {
-		return Place{Key: key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Expires: m.Expires, Voucher: r.Authority().IsVoucher(key)}, true
+		return Place{
+			Key: key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Expires: m.Expires,
+			Voucher: r.Authority().IsVoucher(key), StandsBy: m.StandsBy, Shared: m.Shared,
+		}, true
 	}
 	if i := slices.IndexFunc(r.settings.Places, func(p *Place) bool { return p.Key == key }); i >= 0 {
 		return *r.settings.Places[i], true
@@ -45,7 +53,10 @@ func (d *draft) keepPlace(place Place) {
 func (d *draft) editPlace(e MemberEdit) {
 	if p, ok := d.Place(e.Key); ok {
 		p.Networks, p.Tags = amend(p.Networks, append(slices.Clip(e.Leave), Nowhere), e.Join), amend(p.Tags, e.Untag, e.Tag)
-		p.Routes, p.Via = amend(p.Routes, e.DropRoutes, e.AddRoutes), cmp.Or(e.Via, p.Via)
+		p.Routes, p.Via = amend(p.Routes, e.DropRoutes, e.ownRoutes()), cmp.Or(e.Via, p.Via)
+		if len(e.DropRoutes) > 0 {
+			p.StandsBy = wire.Key{}
+		}
 		p.Expires = p.Expires.after(e.Expires)
 		if len(p.Networks) <= MaxMemberNetworks && len(p.Tags) <= MaxTags && len(p.Routes) <= MaxRoutes {
 			d.keepPlace(p)
@@ -69,28 +80,40 @@ func (d *draft) replace(old wire.Key, m Member) error {
 	if len(m.Networks) == 0 {
 		m.Networks = []string{Nowhere}
 	}
-	reassigned := func(route netip.Prefix) bool { return d.checkFree(route, m.Shares) != nil }
-	m.Routes = amend(slices.DeleteFunc(slices.Clone(place.Routes), reassigned), nil, m.Routes)
+	m.Routes = amend(d.stillFree(place.Routes, &m), nil, m.Routes)
 	before := d.Len()
 	err := d.add(m)
 	if d.Len() == before {
 		return err
 	}
-	d.keepPlace(Place{Key: old, Successor: m.Key})
-	for _, phone := range d.Phones(old) {
-		moved := *phone
-		moved.Via = m.Key
-		d.put(phone, &moved)
+	d.keepPlace(Place{Key: old, Successor: m.Key, Promoted: place.Promoted})
+	d.handOn(succession{devices: heirs{old: m.Key}, gateways: heirs{old: m.Key}})
+	heir, _ := d.Member(m.Key)
+	d.inheritPair(heir, place)
+	return err
+}
+
+// stillFree returns those of a removed gateway's routes that no gateway in its heir's networks has taken.
+func (d *draft) stillFree(routes []netip.Prefix, heir *Member) []netip.Prefix {
+	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool { return d.checkFree(route, heir.Shares) != nil })
+}
+
+// handOn moves phones and rules to their heirs.
+func (d *draft) handOn(s succession) {
+	for old, heir := range s.gateways {
+		for _, phone := range d.Phones(old) {
+			moved := *phone
+			moved.Via = heir
+			d.put(phone, &moved)
+		}
 	}
 	d.settings.Networks, d.settings.Precedents = slices.Clone(d.settings.Networks), slices.Clone(d.settings.Precedents)
-	heirs := succession{old: m.Key}
 	for i := range d.settings.Networks {
-		d.settings.Networks[i].Rules = heirs.rules(d.settings.Networks[i].Rules)
+		d.settings.Networks[i].Rules = s.rules(d.settings.Networks[i].Rules)
 	}
 	for i, p := range d.settings.Precedents {
-		d.settings.Precedents[i] = heirs.change(p)
+		d.settings.Precedents[i] = s.change(p)
 	}
-	return err
 }
 
 // compareGateways orders devices by the first holders of their places, which no replacement changes.
@@ -98,63 +121,95 @@ func (d *draft) compareGateways(a, b wire.Key) int { return d.firstHolder(a).Com
 
 func (d *draft) firstHolder(key wire.Key) wire.Key {
 	for _, p := range slices.Backward(d.settings.Places) {
-		if p.Successor == key {
+		if p.Successor == key || p.Promoted == key {
 			key = p.Key
 		}
 	}
 	return key
 }
 
-// A succession maps replaced devices to their successors.
-type succession map[wire.Key]wire.Key
+// A succession says who has taken over from removed devices: as devices, and as the gateways of subnets and phones.
+// The two differ where a standby has been promoted.
+type succession struct{ devices, gateways heirs }
+
+type heirs map[wire.Key]wire.Key
+
+func (h heirs) of(key wire.Key) wire.Key {
+	for h[key] != (wire.Key{}) { // an heir is a member when it inherits, and a removed key is never added, so there is no cycle
+		key = h[key]
+	}
+	return key
+}
+
+func (d *draft) succession() succession {
+	s := succession{heirs{}, heirs{}}
+	for _, p := range d.settings.Places {
+		if heir := cmp.Or(p.Promoted, p.Successor); heir != (wire.Key{}) {
+			s.devices[p.Key], s.gateways[p.Key] = p.Successor, heir
+		}
+	}
+	return s
+}
 
 // forward returns a stamped change as it applies to the successors of the devices that it names.
 func (d *draft) forward(c *Change) *Change {
-	heirs := succession{}
-	for _, p := range d.settings.Places {
-		if p.Successor != (wire.Key{}) {
-			heirs[p.Key] = p.Successor
-		}
-	}
-	if len(heirs) == 0 {
+	s := d.succession()
+	if len(s.gateways) == 0 {
 		return c
 	}
-	return heirs.change(c)
-}
-
-func (s succession) heir(key wire.Key) wire.Key {
-	for s[key] != (wire.Key{}) { // a removed key is never added, so there is no cycle
-		key = s[key]
-	}
-	return key
+	return s.change(c)
 }
 
 // change leaves a removal alone: that is of a key, not of a place.
 func (s succession) change(c *Change) *Change {
 	next := *c
-	next.Networks, next.Edit, next.Add = slices.Clone(c.Networks), slices.Clone(c.Edit), slices.Clone(c.Add)
+	next.Networks, next.Edit, next.Add = slices.Clone(c.Networks), slices.Clone(c.Edit[:0]), slices.Clone(c.Add)
 	for i := range next.Networks {
 		e := &next.Networks[i]
 		e.Allow, e.Revoke, e.Keep = s.rules(e.Allow), s.rules(e.Revoke), s.rules(e.Keep)
 	}
-	for i := range next.Edit {
-		e := &next.Edit[i]
-		e.Key, e.Via = s.heir(e.Key), s.heir(e.Via)
+	for _, e := range c.Edit {
+		next.Edit = append(next.Edit, s.edit(e)...)
 	}
 	for i := range next.Add {
-		next.Add[i].Via = s.heir(next.Add[i].Via)
+		next.Add[i].Via = s.gateways.of(next.Add[i].Via)
 	}
 	return &next
 }
 
-// rules copies the rules only if one names a replaced device.
+// edit returns two edits if one device has taken a gateway's routes, and another or none the rest of its place.
+func (s succession) edit(e MemberEdit) []MemberEdit {
+	router := s.gateways.of(e.Key)
+	e.Key, e.Via = s.devices.of(e.Key), s.gateways.of(e.Via)
+	if e.Standby != nil {
+		e.Standby = &Pairing{s.gateways.of(e.Standby.Gateway), e.Standby.Shared}
+	}
+	routes := MemberEdit{Key: router, DropRoutes: e.DropRoutes, AddRoutes: e.ownRoutes()}
+	if router == e.Key || len(routes.DropRoutes)+len(routes.AddRoutes) == 0 {
+		return []MemberEdit{e}
+	}
+	if e.DropRoutes, e.AddRoutes = nil, nil; len(e.Join)+len(e.Tag)+e.items() == 0 {
+		return []MemberEdit{routes}
+	}
+	return []MemberEdit{e, routes}
+}
+
+// device returns the heir of the device that a selector names. With a subnet, it names the gateway of those machines.
+func (s succession) device(sel Selector) wire.Key {
+	if sel.Subnet.IsValid() {
+		return s.gateways.of(sel.Device)
+	}
+	return s.devices.of(sel.Device)
+}
+
+// rules copies the rules only if one names a device that has an heir.
 func (s succession) rules(rules []Rule) []Rule {
-	if !slices.ContainsFunc(rules, func(r Rule) bool { return s[r.From.Device] != wire.Key{} || s[r.To.Device] != wire.Key{} }) {
+	if !slices.ContainsFunc(rules, func(r Rule) bool { return s.device(r.From) != r.From.Device || s.device(r.To) != r.To.Device }) {
 		return rules
 	}
 	rules = slices.Clone(rules)
 	for i := range rules {
-		rules[i].From.Device, rules[i].To.Device = s.heir(rules[i].From.Device), s.heir(rules[i].To.Device)
+		rules[i].From.Device, rules[i].To.Device = s.device(rules[i].From), s.device(rules[i].To)
 	}
 	return rules
 }

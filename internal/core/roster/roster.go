@@ -25,7 +25,8 @@ type Roster struct {
 
 	names, addrs, tunnels table[*Member]
 	phones                table[*Member]
-	routers               []*Member // the members with routes, sorted by key
+	routers               []*Member         // the members with routes, sorted by key
+	pairs                 map[wire.Key]pair // by gateway
 }
 
 // settings is everything that is not kept for each key.
@@ -87,7 +88,7 @@ var (
 
 // Empty returns the roster that genesis applies its changes to.
 func Empty() *Roster {
-	r := &Roster{settings: settings{Authority: &Authority{Lease: DefaultLease}, Suffix: DefaultSuffix}}
+	r := &Roster{settings: settings{Authority: &Authority{Lease: DefaultLease}, Suffix: DefaultSuffix}, pairs: map[wire.Key]pair{}}
 	for i := range Parts {
 		r.manifest[i] = r.hashPart(i)
 	}

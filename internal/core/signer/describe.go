@@ -259,6 +259,10 @@ func (d *describer) add(m roster.Member, replaces wire.Key) {
 }
 
 func (d *describer) edit(e roster.MemberEdit) {
+	if p := e.Standby; p != nil && len(e.AddRoutes) > 0 {
+		d.say("make %s the standby of %s, for %s and its phones, at the shared address %s", d.device(e.Key), d.device(p.Gateway), list(e.AddRoutes), list(p.Shared))
+		e.AddRoutes = nil
+	}
 	for _, part := range []struct{ format, values string }{
 		{"take %s out of %s", list(e.Leave)},
 		{"put %s in %s", list(e.Join)},

@@ -159,7 +159,10 @@ func (p *previewer) removal(key wire.Key) {
 	if phones := p.phones(key); phones != "" {
 		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, phones)
 	}
-	if place, _ := p.after.Place(key); len(m.Routes) > 0 && place.Successor == (wire.Key{}) {
+	place, _ := p.after.Place(key)
+	if heir, ok := p.after.Member(place.Promoted); ok {
+		p.say("its standby, %s, takes over its routes and phones", heir.Name)
+	} else if len(m.Routes) > 0 && place.Successor == (wire.Key{}) {
 		p.say("WARNING: the routes through %s end: %s, which stay closed until they are reassigned or released", m.Name, list(m.Routes))
 	}
 	if p.before.Authority().IsVoucher(key) {
@@ -197,7 +200,8 @@ func (p *previewer) phones(gateway wire.Key) string {
 
 // member says which open networks and which rules a device starts or ceases to have a part in.
 func (p *previewer) member(key wire.Key) {
-	if m, ok := p.after.Member(key); ok && m.Expires != 0 && len(m.Routes)+len(p.after.Phones(key)) > 0 {
+	_, paired := p.after.Standby(key)
+	if m, ok := p.after.Member(key); ok && !paired && m.Expires != 0 && len(m.Routes)+len(p.after.Phones(key)) > 0 {
 		p.say("WARNING: the subnets and phones behind %s lose their access with it, on %s", m.Name, m.Expires)
 	}
 	was, now := parts(p.before, key), parts(p.after, key)

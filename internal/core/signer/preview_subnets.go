@@ -13,6 +13,7 @@ import (
 
 // subnets says where plain and unique addresses would lead. It never leaves out a move.
 func (p *previewer) subnets() {
+	p.pairs()
 	var slight int
 	for _, move := range policy.Moves(p.before, p.after) {
 		if move.Grave {
@@ -94,10 +95,10 @@ func clinicMeant(before *roster.Roster, m *roster.Member) string {
 	return m.Networks[0]
 }
 
-// aliasHeld returns the zero alias unless a device has that route.
+// aliasHeld returns the zero alias unless a device has that route, or stands by for it.
 func aliasHeld(r *roster.Roster, key wire.Key, route netip.Prefix) (alias roster.Alias) {
-	if m, ok := r.Member(key); ok && slices.Contains(m.Routes, route) {
-		alias, _ = r.Alias(m, route)
+	if m, ok := r.Member(key); ok && slices.Contains(r.Principal(m).Routes, route) {
+		alias, _ = r.Alias(r.Principal(m), route)
 	}
 	return alias
 }

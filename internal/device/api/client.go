@@ -45,7 +45,12 @@ func Dial(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(func(ctx context.Context) (net.Conn, error) { return dial(ctx, dir) }), conn.Close()
+	return At(dir), conn.Close()
+}
+
+// At is Dial for a daemon that need not be running yet.
+func At(dir string) *Client {
+	return newClient(func(ctx context.Context) (net.Conn, error) { return dial(ctx, dir) })
 }
 
 func newClient(dial func(context.Context) (net.Conn, error)) *Client {

@@ -55,6 +55,7 @@ func Handler(s Service) http.Handler {
 		"readers":   answer(readers),
 		"level":     answer(s.Level),
 		"endpoints": answer(s.Endpoints),
+		"failover":  ask(s.Failover),
 		"introduce": answer(s.Introduce),
 		"peer":      answer(s.AddPeer),
 		"sign-in":   answer(s.SignIn),

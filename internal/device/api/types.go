@@ -72,6 +72,8 @@ type Status struct {
 
 	Listen netip.AddrPort `json:"listen"`
 	Links  []Link         `json:"links"`
+	// Pair is set on a running gateway that shares an address, and on its standby.
+	Pair *Pair `json:"pair,omitempty"`
 	// Unheard is for how many seconds the device has been cut off from the main part of the mesh, or 0 if it is in touch.
 	Unheard float64 `json:"unheard"`
 	// Sites is what this device knows of each voucher.
@@ -164,6 +166,10 @@ type Device struct {
 	Expired bool      `json:"expired,omitempty"`
 	// Via names the gateway of a stock WireGuard phone.
 	Via string `json:"via,omitempty"`
+	// StandsBy names the gateway of a standby, and Standby the standby of a gateway, if it may take over. Shared are the addresses that move between them.
+	StandsBy string       `json:"stands_by,omitempty"`
+	Standby  string       `json:"standby,omitempty"`
+	Shared   []netip.Addr `json:"shared,omitempty"`
 }
 
 // Endpoints are a device's addresses: those that it was told to announce, and those that it has found for itself.

@@ -45,7 +45,7 @@ func (d *Daemon) Devices(ctx context.Context) ([]api.Device, error) {
 			continue
 		}
 		device := api.Device{
-			Name: m.Name, Address: m.Addr, Networks: m.Networks, Key: m.Key, Tags: m.Tags, Routes: m.Routes,
+			Name: m.Name, Address: m.Addr, Networks: m.Networks, Key: m.Key, Tags: m.Tags, Routes: m.Routes, Shared: m.Shared,
 			Voucher: v.Roster.Authority().IsVoucher(m.Key), Quarantined: v.IsSuspended(m.Key),
 		}
 		for _, route := range m.Routes {
@@ -58,6 +58,12 @@ func (d *Daemon) Devices(ctx context.Context) ([]api.Device, error) {
 		}
 		if m.Phone() {
 			device.Via = v.Roster.Label(m.Via)
+		}
+		if m.IsStandby() {
+			device.StandsBy = v.Roster.Label(m.StandsBy)
+		}
+		if standby, ok := v.Roster.Standby(m.Key); ok && !v.IsBarred(standby.Key) {
+			device.Standby = standby.Name
 		}
 		devices = append(devices, device)
 	}

@@ -34,10 +34,11 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 	}
 	rtt, err := d.tunnel.Prober().Ping(ctx, m.Addr)
 	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
+	pass := d.gate().Begin(d.View(), d.cfg.Clock.Now())
 	if m.Key == d.View().Self {
 		pong.Path = "this device"
-	} else if m.Phone() {
-		pong.Path = "through " + d.View().Roster.Label(m.Via)
+	} else if carrier, ok := pass.Carrier(m.Addr); ok && m.Phone() {
+		pong.Path = "through " + carrier.Name
 	}
 	return pong, err
 }

@@ -228,6 +228,7 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
 	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
 	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
+	d.describePair(s)
 	if d.missesItsPhones(v) {
 		s.Warnings = append(s.Warnings, "none of this gateway's phones has been heard since it was rebuilt; "+
 			"if it once replaced another gateway they know it by that one's key, so run 'qmesh phone restore' again")

@@ -122,7 +122,7 @@ func resolve(v *view.View, q dns.Question) ([]dns.Resource, dns.RCode) {
 
 // addressOf tries a routed machine first, since a device chooses its own name.
 func addressOf(v *view.View, self *roster.Member, label, network string) (netip.Addr, bool) {
-	if host, ok := policy.FindHost(v.Roster, label+"."+network); ok && host.Member == self {
+	if host, ok := policy.FindHost(v.Roster, label+"."+network); ok && host.Member == v.Roster.Principal(self) {
 		return host.Hosts.Addr(), true // a gateway reaches its own subnet with no tunnel
 	} else if ok {
 		return host.Unique(), visible(v, self, host.End)
@@ -152,11 +152,14 @@ func Of(r *roster.Roster, m *roster.Member) string {
 // visible hides the machines that neither this device nor its subnets could exchange anything with:
 // it may have no route for their addresses, so packets for them could leave in the clear.
 func visible(v *view.View, self *roster.Member, e policy.End) bool {
+	principal := v.Roster.Principal(self)
 	touches := func(hosts netip.Prefix) bool {
-		return policy.Touches(v.Roster, policy.End{Member: self, Hosts: hosts}, e)
+		return policy.Touches(v.Roster, policy.End{Member: principal, Hosts: hosts}, e)
 	}
-	related := self.Shares(e.Member) || policy.Touches(v.Roster, policy.Own(self), e) || slices.ContainsFunc(self.Routes, touches)
-	return !v.IsBarred(e.Member.Key) && related
+	related := self.Shares(e.Member) || policy.Touches(v.Roster, policy.Own(self), e) || slices.ContainsFunc(principal.Routes, touches)
+	standby, paired := v.Roster.Standby(e.Member.Key)
+	carriedOn := paired && e.Routed() && !v.IsBarred(standby.Key)
+	return related && (carriedOn || !v.IsBarred(e.Member.Key))
 }
 
 func only(q dns.Question, kind dns.Type, record dns.Resource) []dns.Resource {

@@ -117,6 +117,9 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			last, cleared, local = verdict, clearanceOf(packet), local[:0]
 			s.Admitted(now)
 			t.accepted.record(v.Roster, verdict, pass.Now().Wall)
+			if verdict.Pair != (wire.Key{}) && !verdict.From.Phone() {
+				t.finder.Received(verdict.Pair, peer, pass.Now().Boot)
+			}
 		}
 		switch {
 		case verdict.To != nil:
@@ -163,7 +166,10 @@ func (t *Tunnel) dispatch(from wire.Key, body []byte) wire.Refusal {
 		if t.host != nil {
 			t.host.Heard(from, m.Nonce)
 		}
+		t.seat.Proof(from, m.Nonce)
 		return ""
+	case envelope.LeadQuery, envelope.LeadReply:
+		return t.receiveLead(from, m)
 	case envelope.Inquiry, envelope.Reply:
 		if refusal := t.filter.Refuses(from); filter.Final(refusal) {
 			return refusal

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"qmesh/internal/base/batch"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/session"
@@ -111,6 +112,9 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged) {
 			continue
 		}
 		if verdict != last {
+			if verdict.Pair != (wire.Key{}) && !verdict.To.Phone() {
+				t.finder.Sending(verdict.Pair, pass.Now().Boot)
+			}
 			last, p = verdict, t.sessions.Peer(verdict.To)
 			if s = p.Current(now); s != nil {
 				s.Sending(now)

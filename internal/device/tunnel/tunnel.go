@@ -32,6 +32,7 @@ import (
 	"qmesh/internal/device/tunnel/flowlog"
 	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/pair"
 	"qmesh/internal/device/tunnel/resolver"
 	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/teardown"
@@ -105,6 +106,8 @@ type Tunnel struct {
 	reaper   *teardown.Reaper
 	prober   *diag.Prober
 	resolver *resolver.Resolver
+	seat     *pair.Seat
+	finder   *pair.Finder
 
 	stack Stack
 	user  *userspace.Stack // nil on TUN
@@ -162,6 +165,7 @@ func Open(cfg Config) (*Tunnel, error) {
 		return nil, err
 	}
 	t.attachToStack()
+	t.attachToPairs()
 	if err := t.openPorts(); err != nil {
 		t.Close()
 		return nil, err
@@ -184,7 +188,7 @@ func Open(cfg Config) (*Tunnel, error) {
 
 func (t *Tunnel) newSessions() *session.Table {
 	return session.New(t.ctx, session.Config{
-		Filter: t.filter, Keys: append([]*ecdh.PrivateKey{t.cfg.Key}, t.cfg.FormerKeys...), Mux: t.cfg.Mux, MTU: t.cfg.MTU,
+		Filter: t.filter, Keys: append([]*ecdh.PrivateKey{t.cfg.Key}, t.cfg.FormerKeys...), Mux: leaderMux{t.cfg.Mux, t}, MTU: t.cfg.MTU,
 		Endpoints: t.saved.Phones, HasPhones: t.hasPhones.Load, WantSecret: t.cfg.WantSecret, Resubmit: t.resubmit, Dropped: t.counts.drop,
 		Roamed:      func() { wait.Signal(t.moved) },
 		Established: func(peer wire.Key) { t.reaper.SessionEstablished(peer) },
@@ -257,6 +261,7 @@ func (t *Tunnel) ViewChanged() {
 	t.sessions.ViewChanged()
 	wait.Signal(t.changed)
 	t.reaper.ViewChanged()
+	t.seat.ViewChanged()
 	wait.Signal(t.moved)
 }
 
@@ -269,7 +274,7 @@ func (t *Tunnel) followRoster() {
 		}
 		if l := t.filter.Layout(); l != last {
 			last = l
-			t.hasPhones.Store(len(l.Phones(l.Self)) > 0)
+			t.hasPhones.Store(len(l.Phones(l.Principal)) > 0)
 			t.warn("layout", l.Warnings)
 			t.stack.Refresh()
 			t.reaper.ResetEnded()

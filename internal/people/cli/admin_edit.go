@@ -113,7 +113,9 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 }
 
 func (a *app) routeCommand() *cobra.Command {
-	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) *cobra.Command {
+	var standby bool
+	var addresses []string
+	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) (cmd *cobra.Command) {
 		return a.proposingAt(&cobra.Command{
 			Use:               verb + " GATEWAY SUBNET...",
 			Short:             short,
@@ -128,17 +130,28 @@ func (a *app) routeCommand() *cobra.Command {
 			var edit roster.MemberEdit
 			set(&edit, subnets)
 			edit.Key, err = a.findRouter(r, args[0], edit.DropRoutes)
-			if _, member := r.Member(edit.Key); member {
+			switch m, member := r.Member(edit.Key); {
+			case addresses != nil && !standby:
+				err = usagef("--address needs --standby")
+			case member && standby:
+				edit.Standby, err = s.pairing(cmd.Context(), r, m, subnets, addresses)
+			case member && !m.IsStandby():
 				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
+			case member:
+				gateway, _ := r.Place(m.StandsBy)
+				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(*roster.Member) []netip.Prefix { return gateway.Routes })
 			}
 			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
 		})
 	}
+	add := member("add", "Propose routing subnets through a gateway, or through its standby", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p })
+	add.Example += "\n  qmesh route add clinic-a-spare 192.168.10.0/24 --standby --key admin1.key"
+	add.Flags().BoolVar(&standby, "standby", false, "carry the subnets and phones of their present gateway whenever that fails")
+	add.Flags().StringSliceVar(&addresses, "address", nil, "the LAN `ADDRESS` that moves between the two; repeatable (default: the gateway's present one)")
 	return family("route", "Propose subnet routes, for machines that can run nothing",
 		`Let the members of a gateway's networks reach machines behind it, such as imaging
 boxes. Clinics may use the same numbers: each subnet also gets a range that is unique
 in the mesh, and each machine a name such as 192-168-10-9.clinic-a.qmesh.internal.
 "qmesh devices" lists the routes in force, with their unique ranges.`,
-		member("add", "Propose routing subnets through a gateway", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p }),
-		member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
+		add, member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -136,6 +138,9 @@ func (a *app) gatewayEndpoint(ctx context.Context, svc api.Service, r *roster.Ro
 		return known, nil
 	}
 	endpoints, err := svc.Endpoints(ctx, gateway.String())
+	if m, ok := r.Member(gateway); ok && len(m.Shared) > 0 && !o.outside {
+		return sharedEndpoint(ctx, svc, r, m, endpoints)
+	}
 	if err != nil && !o.outside {
 		return "", withNext(fmt.Errorf("the gateway's address on its LAN is not known here: %w", err), "or pass --outside or --endpoint HOST:PORT")
 	}
@@ -147,4 +152,18 @@ func (a *app) gatewayEndpoint(ctx context.Context, svc api.Service, r *roster.Ro
 		a.notef("Phones will look for %s at %s. It also has %s: --endpoint chooses another.", r.Label(gateway), ranked[0], strings.Join(ranked[1:], ", "))
 	}
 	return ranked[0], nil
+}
+
+// sharedEndpoint returns the address that a gateway shares with its standby, and the port that either listens on there.
+func sharedEndpoint(ctx context.Context, svc api.Service, r *roster.Roster, gateway *roster.Member, known api.Endpoints) (string, error) {
+	if standby, ok := r.Standby(gateway.Key); ok {
+		more, _ := svc.Endpoints(ctx, standby.Key.String()) // the gateway's may do
+		known.Own = slices.Concat(known.Own, more.Own)
+	}
+	for _, own := range known.Own {
+		if gateway.Routing(own.Addr()) {
+			return netip.AddrPortFrom(gateway.Shared[0], own.Port()).String(), nil
+		}
+	}
+	return "", withNext(errors.New("the gateway's port is not known here"), "pass --endpoint %s:PORT", gateway.Shared[0])
 }

@@ -116,7 +116,7 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 	_ = root.MarkPersistentFlagDirname("state") // fails only for an unknown flag
 
 	setUp := []*cobra.Command{a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand(),
-		a.guardCommand(), a.signInCommand(), a.localCommand()}
+		a.guardCommand(), a.signInCommand(), a.localCommand(), a.failoverCommand()}
 	addGroup(root, "Set up", append(setUp, a.serviceCommands()...)...)
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())

@@ -99,6 +99,9 @@ func (a *app) printStatus(s *api.Status) {
 	} else {
 		printLogStatus(t, s)
 	}
+	if s.Pair != nil {
+		t.row("failover", describePair(s.Pair))
+	}
 	if s.Running && len(s.Links) == 0 {
 		t.row("link", "none")
 	}
@@ -272,6 +275,12 @@ func (a *app) printDevices(devices []api.Device) {
 				note += " as " + d.Aliases[i].Range.String()
 			}
 			notes = append(notes, note)
+		}
+		if len(d.Shared) > 0 {
+			notes = append(notes, "shared address "+addressList(d.Shared))
+		}
+		if d.StandsBy != "" {
+			notes = append(notes, "standby for "+d.StandsBy)
 		}
 		t.row(d.Name, d.Address.String(), d.Key.Short(), someOf(d.Networks, 3), strings.Join(notes, ", "))
 	}

@@ -19,11 +19,11 @@ func find(all []api.Device, query string) (found []api.Device) {
 
 // notes lists the rest of what a device's row shows.
 func notes(d api.Device) []string {
-	notes := []string{d.Address.String(), d.Via}
+	notes := []string{d.Address.String(), d.Via, d.StandsBy, d.Standby}
 	for _, route := range d.Routes {
 		notes = append(notes, route.String())
 	}
-	for word, applies := range map[string]bool{"voucher": d.Voucher, "quarantined": d.Quarantined, "expires": !d.Expires.IsZero(), "expired": d.Expired} {
+	for word, applies := range map[string]bool{"voucher": d.Voucher, "standby": d.StandsBy != "", "quarantined": d.Quarantined, "expires": !d.Expires.IsZero(), "expired": d.Expired} {
 		if applies {
 			notes = append(notes, word)
 		}

@@ -34,11 +34,13 @@ func (p *Prober) Inspect(f Flow) Finding {
 		found.Unserved = p.cfg.Userspace.Unserved(f.Port)
 	}
 	for _, address := range []netip.Addr{from, to} {
-		if m, ok := v.Roster.ByAddr(address); ok && m.Via == v.Self && !p.cfg.Connected(m.Key) {
+		carrier, carried := pass.Carrier(address)
+		here := carried && carrier.Key == v.Self
+		if m, ok := v.Roster.ByAddr(address); ok && m.Phone() && here && !p.cfg.Connected(m.Key) {
 			found.Absent = append(found.Absent, m.Key)
 		}
 		end, _, ok := p.cfg.Layout().Locate(address)
-		own := ok && end.Member.Key == v.Self
+		own := ok && p.cfg.Layout().Holds(end)
 		if own {
 			address = end.Hosts.Addr() // as this machine knows it
 		}
@@ -112,5 +114,5 @@ func shorten(texts []string, most int) (short []string) {
 // carries reports whether a member is the source of a flow that the rules let in.
 func (p *Prober) carries(member wire.Key, f Flow, found Finding) bool {
 	source, _, ok := p.cfg.Layout().Locate(netip.AddrFrom4(f.From))
-	return ok && found.Refusal == "" && f.Proto != 0 && (source.Member.Key == member || source.Member.Via == member)
+	return ok && found.Refusal == "" && f.Proto != 0 && policy.MayCarry(p.cfg.View().Roster, member, source)
 }

@@ -36,6 +36,9 @@ const (
 	Reply
 	// A declined message says that the sender has lapsed, and so refuses the SYN that it holds, or any session.
 	Declined
+	// A lead query asks a gateway or its standby whether it leads. The reply echoes its Nonce and Sent.
+	LeadQuery
+	LeadReply
 )
 
 // A Message is what two daemons tell each other on packet.Handshakes. It wraps each
@@ -61,6 +64,9 @@ type Message struct {
 
 	Flow    Flow    `cbor:"12,keyasint,omitzero"`
 	Finding Finding `cbor:"13,keyasint,omitzero"`
+
+	Claim    Claim    `cbor:"20,keyasint,omitzero"`
+	Handover Handover `cbor:"21,keyasint,omitzero"`
 }
 
 // A Flow is what `qmesh why` asks about. With no protocol it is any traffic.
@@ -108,7 +114,7 @@ func Decode(body []byte) (Message, error) {
 		ok = wg.KindOf(m.Packet) == wg.Initiation && len(m.Epochs) <= MaxEpochs
 	case Response:
 		ok = wg.KindOf(m.Packet) == wg.Response && len(m.Epochs) <= 1
-	case Challenge, Check, Proof, Inquiry, Reply, Declined:
+	case Challenge, Check, Proof, Inquiry, Reply, Declined, LeadQuery, LeadReply:
 		ok = true
 	}
 	if !ok {

@@ -33,6 +33,8 @@ type Keeper struct {
 	Ways *guard.Ways
 	// Phones returns the endpoints to save, or nil.
 	Phones func(*roster.Roster) map[wire.Key]Endpoint
+	// IsHome reports whether a link is the one that some served hosts are on.
+	IsHome func(link int, hosts netip.Prefix) bool
 	// Prove sends a member the answer to its question.
 	Prove func(to wire.Key, answer onlink.Answer)
 	Warn  func(source string, warnings []string)
@@ -54,14 +56,15 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 		}
 		l := k.Layout()
 		self, ok := l.Roster.Member(l.Self)
-		if serves := ok && len(self.Routes) > 0; !serves {
+		serves := ok && len(l.Roster.Principal(self).Routes) > 0
+		if !serves {
 			witness.stop()
 			witness = nil
 		} else if witness == nil {
 			witness = startJob(ctx, k.witness)
 		}
 		if k.Ways != nil && ok {
-			if k.Warn("ways", k.Ways.Follow()); len(self.Routes) > 0 {
+			if k.Warn("ways", k.Ways.Follow()); serves {
 				retry = time.After(retryAfter)
 			}
 		}
@@ -96,19 +99,11 @@ func (k *Keeper) witness(ctx context.Context) {
 	defer k.Warn("witness", nil)
 	for ctx.Err() == nil {
 		k.Warn("witness", nil)
-		if err := onlink.Witness(ctx, k.View, k.isHome, k.Prove); err != nil {
+		if err := onlink.Witness(ctx, k.View, k.IsHome, k.Prove); err != nil {
 			k.Warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})
 		}
 		_ = wait.For(ctx, retryAfter) // the loop sees its end
 	}
-}
-
-// isHome reports whether a link is the one that some served hosts are on.
-func (k *Keeper) isHome(link int, hosts netip.Prefix) bool {
-	if k.Host == nil {
-		return k.Ways.IsHome(link, hosts)
-	}
-	return k.Host.IsHome(link, hosts)
 }
 
 // A job is a goroutine that can be stopped. A nil one has been.

@@ -149,7 +149,7 @@ func (g *Guards) Inspect() {
 func (g *Guards) warnOfForwarding() {
 	l := g.cfg.Layout()
 	self, ok := l.Roster.Member(l.Self)
-	g.cfg.Warn("forwarding", forwardingProblems(ok && len(self.Routes) > 0))
+	g.cfg.Warn("forwarding", forwardingProblems(ok && len(l.Roster.Principal(self).Routes) > 0))
 }
 
 // Close removes the interface. The guards stay.
@@ -240,7 +240,7 @@ func (g *Guards) Obstacles(host netip.Addr) (texts, suspected []string) {
 	}
 	layout := g.cfg.Layout()
 	end, _, ok := layout.Locate(host)
-	served := ok && end.Routed() && end.Member.Key == layout.Self
+	served := ok && end.Routed() && layout.Holds(end)
 	if served && onLinux { // only Linux reads the setting
 		texts = append(texts, forwardingProblems(true)...)
 	}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/netplan"
@@ -110,13 +111,13 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 	var kept []netplan.Proof
 	var guesses []onlink.Guess
 	attached := slices.DeleteFunc(slices.Clone(n.Networks), func(local netplan.Network) bool { return !local.Attached() })
-	for _, c := range l.Claims {
+	for c, witness := range l.Witnesses() {
 		backs := func(p netplan.Proof) bool {
-			return p.Gateway == c.Member.Key && netplan.Holds(c.Hosts, p.Hosts)
+			return p.Gateway == witness.Key && netplan.Holds(c.Hosts, p.Hosts)
 		}
 		rivals := netplan.Neighbourhood{Networks: attached}.Rivals(c.Hosts)
 		wanted := slices.ContainsFunc(proofs, backs) || len(rivals) > 0 && len(guesses) < maxGuesses
-		if !wanted || !vouches(c, l, v) {
+		if !wanted || !vouches(c, witness.Key, l, v) {
 			continue
 		}
 		for _, p := range proofs {
@@ -127,10 +128,10 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 		for _, local := range rivals {
 			hosts := netplan.Common(local.Prefix, c.Hosts)
 			if !slices.ContainsFunc(kept, func(p netplan.Proof) bool {
-				return p.Network() == netplan.Network{Prefix: hosts, Link: local.Link, Own: local.Own}
+				return p.Gateway == witness.Key && p.Network() == netplan.Network{Prefix: hosts, Link: local.Link, Own: local.Own}
 			}) {
 				guesses = append(guesses, onlink.Guess{
-					Gateway: c.Member.Key, Self: self.Addr, GatewayAddr: c.Member.Addr,
+					Gateway: witness.Key, Self: self.Addr, GatewayAddr: witness.Addr,
 					Hosts: hosts, Link: local.Link.Index, From: local.Own, Epoch: local.Link.Epoch,
 				})
 			}
@@ -148,7 +149,7 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 	return kept, pending
 }
 
-// vouches reports whether a claim's gateway may say where its hosts are.
-func vouches(c policy.Claim, l *policy.Layout, v *view.View) bool {
-	return !c.Vacant && c.Member.Key != v.Self && !v.IsBarred(c.Member.Key) && !l.Shadowed(c)
+// vouches reports whether a claim's gateway or standby may say where its hosts are.
+func vouches(c policy.Claim, witness wire.Key, l *policy.Layout, v *view.View) bool {
+	return !c.Vacant && !l.Holds(c.End) && !v.IsBarred(witness) && !l.Shadowed(c)
 }

@@ -41,7 +41,7 @@ func NewWays(dir string, current func() *view.View) *Ways {
 func (w *Ways) served() []netip.Prefix {
 	v := w.view()
 	if self, ok := v.Member(v.Self); ok {
-		return self.Routes
+		return v.Roster.Principal(self).Routes
 	}
 	return nil
 }

@@ -70,11 +70,11 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	}
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
-		Pools: l.Roster.Pools(), Served: self.Routes, Since: f.Since, Learned: f.Learned,
+		Pools: l.Roster.Pools(), Served: l.Roster.Principal(self).Routes, Since: f.Since, Learned: f.Learned,
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
-		if c.Member != self && !seen[c.Hosts] {
+		if !l.Holds(c.End) && !seen[c.Hosts] {
 			seen[c.Hosts] = true
 			next.Subnets = append(next.Subnets, Subnet{c.Hosts, c.Member.Name})
 		}

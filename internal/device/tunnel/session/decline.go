@@ -70,14 +70,11 @@ func (t *Table) readDeclined(l *received) {
 
 // DeclinedBy reports whether the daemon that carries an address has just said that it has lapsed.
 func (t *Table) DeclinedBy(address netip.Addr) bool {
-	end, _, ok := t.cfg.Layout().Locate(address)
+	pass := t.cfg.Pass()
+	carrier, ok := pass.Carrier(address)
 	if !ok {
 		return false
 	}
-	key := end.Member.Key
-	if end.Member.Phone() {
-		key = end.Member.Via
-	}
-	p := t.peers.find(key)
+	p := t.peers.find(carrier.Key)
 	return p != nil && t.Uptime() < p.declinedUntil.get()
 }

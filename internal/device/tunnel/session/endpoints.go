@@ -20,7 +20,7 @@ type endpoints struct {
 
 func (p *Peer) saveEndpoint(at packet.Remote) {
 	t := p.table
-	w, now := &t.endpoints, fence.Endpoint{Via: at.Key, Addr: at.Addr, Identity: slices.Index(t.identities, p.identity)}
+	w, now := &t.endpoints, fence.Endpoint{Via: at.Key, Addr: at.Addr, Identity: slices.Index(t.identities(), p.identity)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.phones[p.key] != now {
@@ -35,8 +35,8 @@ func (p *Peer) restoreEndpoint() {
 	w := &t.endpoints
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if last, ok := w.phones[p.key]; ok && last.Identity >= 0 && last.Identity < len(t.identities) {
-		p.identity = t.identities[last.Identity]
+	if last, ok := w.phones[p.key]; ok && last.Identity >= 0 && last.Identity < len(t.identities()) {
+		p.identity = t.identities()[last.Identity]
 		p.remote.Store(&packet.Remote{Key: last.Via, Addr: last.Addr})
 	}
 }

@@ -19,22 +19,23 @@ func (p *Peer) tag(random uint32) uint32 {
 	if !p.phone {
 		return random
 	}
-	return p.table.phoneIndex(slices.Index(p.table.identities, p.identity), p.tunnel, byte(random))
+	return p.table.phoneIndex(slices.Index(p.table.identities(), p.identity), p.tunnel, byte(random))
 }
 
 func (t *Table) phoneIndex(identity int, phone wire.TunnelKey, salt byte) uint32 {
-	sum := sha256.Sum256(slices.Concat([]byte("qmesh/phone-index/1"), t.cfg.Keys[identity].Bytes(), phone[:], []byte{salt}))
+	sum := sha256.Sum256(slices.Concat([]byte("qmesh/phone-index/1"), t.GatewayKeys()[identity].Bytes(), phone[:], []byte{salt}))
 	return binary.LittleEndian.Uint32(sum[:])<<8 | uint32(salt)
 }
 
 // callLostPhone takes the index of a message that belongs to no session.
 func (t *Table) callLostPhone(index uint32, from packet.Remote) {
-	v := t.cfg.View()
-	for _, m := range v.Roster.Phones(v.Self) {
-		if p := t.peers.find(m.Key); p != nil && p.met.Load() {
+	l := t.cfg.Layout()
+	_, paired := l.Roster.Standby(l.Principal)
+	for _, m := range l.Phones(l.Principal) {
+		if p := t.peers.find(m.Key); p != nil && p.met.Load() && !paired {
 			continue
 		}
-		for i := range t.identities {
+		for i := range t.identities() {
 			if t.phoneIndex(i, m.Tunnel, byte(index)) == index && t.cfg.Refuses(m.Key) == "" {
 				t.Peer(m).callAt(from, i)
 			}
@@ -45,10 +46,13 @@ func (t *Table) callLostPhone(index uint32, from packet.Remote) {
 // callAt starts a handshake at an address that nothing proves, since an index can be replayed. So it moves no phone that has been heard.
 func (p *Peer) callAt(at packet.Remote, identity int) {
 	p.act(func(now time.Duration) {
+		if s := p.Current(now); s != nil && now-s.made >= checkAfter { // it has made a newer one with this device's partner
+			p.renew(now)
+		}
 		if p.met.Load() || p.unproven.Load() != nil {
 			return
 		}
-		p.identity = p.table.identities[identity]
+		p.identity = p.table.identities()[identity]
 		p.remote.Store(&at)
 		p.used.set(now)
 		p.initiate(now, maxUnanswered)

@@ -90,7 +90,7 @@ func (t *Table) Peer(m *roster.Member) *Peer {
 	defer t.peers.mu.Unlock()
 	p := t.peers.byKey[m.Key]
 	if p == nil {
-		p = &Peer{table: t, key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: mathrand.Uint64(), identity: t.identities[0]}
+		p = &Peer{table: t, key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: mathrand.Uint64(), identity: t.identities()[0]}
 		p.used.set(now)
 		p.jar.Init(m.Tunnel)
 		if p.phone {

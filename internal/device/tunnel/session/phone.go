@@ -52,14 +52,14 @@ func (t *Table) readBare(b *bare) wire.Refusal {
 		return ""
 	}
 	// A phone knows only the key of the gateway that enrolled it. An old key opens no tunnel to a daemon.
-	i := slices.IndexFunc(t.identities, func(id *wg.Identity) bool { return id.Addressed(b.message) })
+	i := slices.IndexFunc(t.identities(), func(id *wg.Identity) bool { return id.Addressed(b.message) })
 	switch {
 	case i < 0:
 		return wire.ErrForged
-	case t.loaded() && !t.provesAddress(t.identities[i], b):
+	case t.loaded() && !t.provesAddress(t.identities()[i], b):
 		return wire.ErrRateLimited
 	case kind == wg.Initiation:
-		return t.consumePhoneInitiation(t.identities[i], b)
+		return t.consumePhoneInitiation(t.identities()[i], b)
 	}
 	return t.consumePhoneResponse(b)
 }

@@ -71,15 +71,14 @@ type Config struct {
 
 // A Table holds a device's peers and their sessions.
 type Table struct {
-	cfg   Config
-	ctx   context.Context
-	start time.Time
-	// identities are those of Config.Keys.
-	identities []*wg.Identity
-	peers      peerTable
-	endpoints  endpoints
-	term       term
-	rtt        rtt
+	cfg       Config
+	ctx       context.Context
+	start     time.Time
+	keyring   keyring
+	peers     peerTable
+	endpoints endpoints
+	term      term
+	rtt       rtt
 	// lookups limits the unknown indices that are compared with every phone's.
 	lookups    *rate.Limiter
 	declines   *rate.Limiter
@@ -109,9 +108,7 @@ func New(ctx context.Context, cfg Config) *Table {
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*Peer{}, map[uint32]indexed{}, map[*Peer]struct{}{}
 	t.endpoints.phones = map[wire.Key]fence.Endpoint{}
 	maps.Copy(t.endpoints.phones, cfg.Endpoints)
-	for _, key := range cfg.Keys {
-		t.identities = append(t.identities, wg.NewIdentity(key))
-	}
+	t.AddGatewayKeys(cfg.Keys)
 	return t
 }
 

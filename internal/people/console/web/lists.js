@@ -15,7 +15,8 @@ function notes(d) {
     d.quarantined && pill("quarantined", "bad"),
     d.expired ? pill("expired", "bad") : d.expires && pill(`until ${new Date(d.expires).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`, "warn"),
     d.via && pill(`phone via ${d.via}`, "warn"),
-    few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`)], 6, pill));
+    few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`),
+      ...(d.stands_by ? [`standby for ${d.stands_by}`] : [])], 6, pill));
 }
 
 export async function devices(status, argument) {

@@ -1,0 +1,178 @@
+package policy
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"net/netip"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A gateway and its standby may both carry the gateway's subnets and phones. Which of them leads only chooses
+// a tunnel. Membership and rules are judged by the ends, so a wrong idea of the leader can lose a packet, and pass none.
+
+// leaders holds the standby of each gateway that is thought to have lost the lead to it. It is immutable.
+type leaders map[wire.Key]wire.Key
+
+// SetLeader says which member of a gateway's pair carries its subnets and phones.
+func (g *Gate) SetLeader(gateway, leader wire.Key) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if cmp.Or(g.leaders[gateway], gateway) == leader {
+		return
+	}
+	next := leaders{}
+	maps.Copy(next, g.leaders)
+	if next[gateway] = leader; leader == gateway {
+		delete(next, gateway)
+	}
+	g.leaders = next
+}
+
+// Gateway returns the member whose route or phone an end is, or zero if the end is a daemon.
+func (e End) Gateway() wire.Key {
+	if e.Routed() {
+		return e.Member.Key
+	}
+	return e.Member.Via
+}
+
+// MayCarry reports whether the log lets a daemon send and receive for an end.
+func MayCarry(r *roster.Roster, daemon wire.Key, e End) bool {
+	standby, paired := r.Standby(e.Gateway())
+	return daemon == e.Member.Key || daemon == e.Member.Via || paired && daemon == standby.Key
+}
+
+// Holds reports whether an end is this device, or lies in a subnet that it routes or stands by for.
+func (l *Layout) Holds(e End) bool {
+	return e.Member != nil && (e.Member.Key == l.Self || e.Member.Key == l.Principal && e.Routed())
+}
+
+// Carrier returns the daemon that sends and receives for an address now.
+func (p *Pass) Carrier(address netip.Addr) (*roster.Member, bool) {
+	end, _, ok := p.layout.Locate(address)
+	if !ok {
+		return nil, false
+	}
+	via, refusal := p.leaders.carrier(p.view, p.now, end)
+	return via, refusal == ""
+}
+
+// otherCarrier returns the partner of the neighbour that leads to an end, if that may carry the end too.
+func (p *Pass) otherCarrier(e End, neighbour *roster.Member) (*roster.Member, bool) {
+	if !remote(neighbour) || e.Gateway() == (wire.Key{}) {
+		return nil, false
+	}
+	partner, ok := p.view.Roster.Partner(neighbour.Key)
+	return partner, ok && partner.Key != p.view.Self && Standing(p.view, p.now, partner) == ""
+}
+
+// pairBeyond returns the gateway of an end that lies beyond another daemon, if that gateway has a standby, and this device is neither.
+func (p *Pass) pairBeyond(e End, neighbour *roster.Member) (gateway wire.Key) {
+	if remote(neighbour) && e.Gateway() != p.layout.Principal {
+		if _, paired := p.view.Roster.Standby(e.Gateway()); paired {
+			return e.Gateway()
+		}
+	}
+	return gateway
+}
+
+// followPromotions files the connections of a removed gateway's subnets under its promoted standby, so that they go on.
+func (t *flowTable) followPromotions(before, after *roster.Roster) {
+	heirs := map[[4]byte][4]byte{}
+	for _, gateway := range before.Routers() {
+		standby, paired := before.Standby(gateway.Key)
+		if !paired {
+			continue
+		}
+		if place, _ := after.Place(gateway.Key); place.Promoted == standby.Key {
+			heirs[gateway.Addr.As4()] = standby.Addr.As4()
+		}
+	}
+	if len(heirs) == 0 {
+		return
+	}
+	for key, f := range t.flows {
+		if heir, ok := heirs[f.opener]; ok && key.src != f.opener {
+			t.uncount(f.opener)
+			f.opener = heir
+			t.counts[heir]++
+		}
+		if heir, ok := heirs[f.other]; ok && key.dst != f.other {
+			f.other = heir
+		}
+	}
+	t.diary.rewrite()
+}
+
+// PartnerNotes is Notes for this device's partner. The connections of a network stack in this daemon cannot move, so it has none of those.
+func (g *Gate) PartnerNotes(afresh bool, now time.Duration) []Opening {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ownStack {
+		return nil
+	}
+	g.table.mirror.wake = func() {}
+	notes, _ := g.table.read(&g.table.mirror, afresh, now)
+	return notes
+}
+
+// Mirror takes up the connections that this device's partner carries, so that they go on if this one takes over.
+// The rules still judge each by its opener. The partner has no say over a connection that it could not carry.
+func (p *Pass) Mirror(notes []Opening) {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	for _, o := range notes {
+		if key := o.tuple(); !p.gate.ownStack && p.crossesPair(key) {
+			f := o.flow(p.now.Boot)
+			f.mirrored = true
+			p.gate.table.insert(key, f, p.now.Boot)
+		}
+	}
+}
+
+// crossesPair reports whether a connection has an end behind this device's pair, and none at either of the two.
+func (p *Pass) crossesPair(key tuple) (behind bool) {
+	for _, address := range [][4]byte{key.src, key.dst} {
+		end, _, ok := p.layout.Locate(addr(address))
+		if !ok || !end.Routed() && p.view.Roster.Principal(end.Member).Key == p.layout.Principal {
+			return false
+		}
+		behind = behind || end.Gateway() == p.layout.Principal
+	}
+	return behind
+}
+
+// standsAside reports whether this device's partner leads.
+func (p *Pass) standsAside() bool {
+	gateway, _ := p.view.Roster.Member(p.layout.Principal)
+	leader, _ := p.leaders.leader(p.view, p.now, gateway)
+	return leader != nil && leader.Key != p.view.Self
+}
+
+// Witnesses yields each claim with its gateway, and again with that gateway's standby.
+func (l *Layout) Witnesses() iter.Seq2[Claim, *roster.Member] {
+	return func(yield func(Claim, *roster.Member) bool) {
+		for _, c := range l.Claims {
+			standby, paired := l.Roster.Standby(c.Member.Key)
+			if !yield(c, c.Member) || paired && !yield(c, standby) {
+				return
+			}
+		}
+	}
+}
+
+// Mirrored counts the open connections that this device's partner has told it of.
+func (g *Gate) Mirrored(now time.Duration) (n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, f := range g.table.flows {
+		if f.mirrored && f.open() && now < f.expires {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,100 @@
+package policy
+
+import (
+	"net/netip"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+)
+
+const scannerAt = "192.168.7.9"
+
+// paired is newSite with a standby, and with rules that let the laptop call the scanner and the phone.
+func paired(t *testing.T, self string) *site {
+	s := newSite(t, self, chaintest.Device{Name: "spare", Networks: []string{"north"}})
+	s.change(roster.Change{Format: 4})
+	s.edit(roster.MemberEdit{
+		Key: s.key("spare"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")},
+		Standby: &roster.Pairing{Gateway: s.key("gateway"), Shared: []netip.Addr{netip.MustParseAddr("192.168.7.2")}},
+	})
+	s.rules("north", "device:laptop -> device:gateway,"+scannerAt+" tcp/104", "device:laptop -> any tcp/104")
+	return s
+}
+
+func (s *site) carriedBy(want string) {
+	s.tb.Helper()
+	for _, end := range []string{scannerAt, "phone"} {
+		if v := s.verdict("", s.tcp("laptop", 9, end, 104, flagSYN)); v.To == nil || v.To.Name != want || v.Refusal != "" {
+			s.tb.Errorf("a packet for %s gets %+v, and should go to %s", end, v, want)
+		}
+	}
+}
+
+func TestEitherOfAPairCarriesUnderTheSameRules(t *testing.T) {
+	s := paired(t, "laptop")
+	for _, leader := range []string{"gateway", "spare"} {
+		s.gate.SetLeader(s.key("gateway"), s.key(leader))
+		s.carriedBy(leader)
+		for _, end := range []string{scannerAt, "phone"} {
+			for _, through := range []string{"gateway", "spare"} {
+				s.want("", through, s.tcp(end, 104, "laptop", 9, flagSYN|flagACK))
+				s.want(ErrNoRule, through, s.tcp(end, 5, "laptop", 104, flagSYN))
+			}
+			s.want(ErrSpoofed, "far-gateway", s.tcp(end, 104, "laptop", 9, flagACK))
+		}
+		s.want(ErrSpoofed, "spare", s.udp("gateway", 1, "laptop", 2))
+	}
+}
+
+func TestAMemberOfAPairThatIsShutOutCarriesNothing(t *testing.T) {
+	for out, other := range map[string]string{"gateway": "spare", "spare": "gateway"} {
+		for _, shut := range []func(*site, string){(*site).bar, (*site).expire} {
+			s := paired(t, "laptop")
+			s.gate.SetLeader(s.key("gateway"), s.key(out))
+			shut(s, out)
+			s.carriedBy(other)
+			s.want(ErrSpoofed, out, s.tcp(scannerAt, 104, "laptop", 9, flagSYN|flagACK))
+			s.want(ErrSpoofed, out, s.tcp("phone", 104, "laptop", 9, flagSYN|flagACK))
+
+			s.view.Barred = map[wire.Key]struct{}{s.key(out): {}, s.key(other): {}}
+			s.want(wire.ErrBarred, "", s.tcp("laptop", 9, scannerAt, 104, flagSYN))
+		}
+	}
+}
+
+func TestOnlyTheLeaderForwards(t *testing.T) {
+	for self, other := range map[string]string{"gateway": "spare", "spare": "gateway"} {
+		s := paired(t, self)
+		s.gate.SetLeader(s.key("gateway"), s.key(other))
+		s.want(ErrTransit, "laptop", s.tcp("laptop", 9, scannerAt, 104, flagSYN))
+		s.want(ErrTransit, "laptop", s.tcp("laptop", 9, "phone", 104, flagSYN))
+		s.gate.SetLeader(s.key("gateway"), s.key(self))
+		s.connect("laptop", "laptop", 9, scannerAt, "")
+		s.connect("laptop", "laptop", 9, "phone", "phone")
+	}
+}
+
+func TestConnectionsFollowTheLead(t *testing.T) {
+	gateway, spare, laptop := paired(t, "gateway"), paired(t, "spare"), paired(t, "laptop")
+	gateway.connect("laptop", "laptop", 9, scannerAt, "")
+	laptop.connect("laptop", "", 9, scannerAt, "gateway")
+	laptop.connect("laptop", "", 9, "spare", "spare")
+
+	pass := spare.gate.Begin(&spare.view, spare.now)
+	pass.Mirror(gateway.gate.PartnerNotes(true, 0))
+	pass.Mirror(laptop.gate.PartnerNotes(true, 0))
+	spare.gate.SetLeader(spare.key("gateway"), spare.key("spare"))
+	spare.want("", "", spare.tcp(scannerAt, 104, "laptop", 9, flagACK))
+	spare.want(ErrNoRule, "", spare.tcp(scannerAt, 104, "laptop", 10, flagACK))
+	spare.want(ErrNoRule, "", spare.tcp("spare", 104, "laptop", 9, flagACK))
+
+	for s, through := range map[*site]string{spare: "", laptop: "spare"} {
+		s.change(roster.Change{Remove: []wire.Key{s.key("gateway")}})
+		s.want("", through, s.tcp(scannerAt, 104, "laptop", 9, flagACK))
+		if told := s.resets(); told != nil {
+			t.Errorf("the promotion resets %q", told)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// A gateway and its standby are a pair. The subnets and phones stay the gateway's, so rules, names and aliases
+// mean the same whichever of the two carries them. When the gateway is removed, the standby is promoted to its role.
+
+// A Pairing makes the member of an edit a standby. The edit's AddRoutes then name routes of the gateway.
+type Pairing struct {
+	Gateway wire.Key `cbor:"1,keyasint"`
+	// Shared replaces the gateway's.
+	Shared []netip.Addr `cbor:"2,keyasint,omitempty"`
+}
+
+// Standby finds the member that may carry a gateway's subnets and phones in its place.
+func (r *Roster) Standby(gateway wire.Key) (*Member, bool) {
+	p := r.pairs[gateway]
+	return p.standby, p.inForce
+}
+
+// Partner finds the other member of a device's pair.
+func (r *Roster) Partner(key wire.Key) (*Member, bool) {
+	if m, ok := r.Member(key); ok && r.Principal(m) != m {
+		return r.Principal(m), true
+	}
+	return r.Standby(key)
+}
+
+// Principal returns the member whose subnets and phones m carries: a standby's gateway, or else m itself.
+func (r *Roster) Principal(m *Member) *Member {
+	if m.IsStandby() && r.pairs[m.StandsBy].inForce {
+		m, _ = r.Member(m.StandsBy)
+	}
+	return m
+}
+
+// IsStandby reports whether the log names a gateway that m stands by for.
+func (m *Member) IsStandby() bool { return m.StandsBy != wire.Key{} }
+
+// Routing reports whether one of m's routes holds an address.
+func (m *Member) Routing(address netip.Addr) bool {
+	return slices.ContainsFunc(m.Routes, func(route netip.Prefix) bool { return route.Contains(address) })
+}
+
+// A pair is in force while both are members that no network or tag tells apart. So a promotion changes nobody's access.
+type pair struct {
+	standby *Member
+	inForce bool
+}
+
+func (r *Roster) pairOf(standby *Member) pair {
+	gateway, ok := r.Member(standby.StandsBy)
+	return pair{standby, ok && alike(gateway, standby)}
+}
+
+func alike(a, b *Member) bool {
+	same := func(x, y []string) bool { return len(x) == len(y) && len(amend(x, y, nil)) == 0 }
+	return a.Networks[0] == b.Networks[0] && same(a.Networks, b.Networks) && same(a.Tags, b.Tags)
+}
+
+// followPairs keeps the pairs in step with a member that has become next, or with none has been removed.
+func (d *draft) followPairs(old *Member, next ...*Member) {
+	own, hasStandby := d.pairs[old.Key]
+	standsBy := len(next) > 0 && next[0].IsStandby()
+	if !hasStandby && !standsBy && !old.IsStandby() {
+		return
+	}
+	pairs := map[wire.Key]pair{}
+	maps.Copy(pairs, d.pairs)
+	delete(pairs, old.StandsBy)
+	if hasStandby {
+		pairs[old.Key] = d.pairOf(own.standby)
+	}
+	if standsBy {
+		pairs[next[0].StandsBy] = d.pairOf(next[0])
+	}
+	d.pairs = pairs
+}
+
+// reportUnlike names the pairs that a change has left out of force. The change stands, since it may take something away.
+func (d *draft) reportUnlike(before map[wire.Key]pair, c *Change) {
+	if len(c.Edit)+len(c.Add) == 0 {
+		return
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(d.pairs), wire.Key.Compare) {
+		was, paired := before[key]
+		gateway, member := d.Member(key)
+		if now := d.pairs[key]; member && !now.inForce && (was.inForce || !paired) {
+			d.report("device "+now.standby.Name, fmt.Errorf("%w: it stands by for %s only while both have the same home network, other networks and tags; "+
+				"'qmesh edit' can change both at once", ErrInvalid, gateway.Name))
+		}
+	}
+}
+
+// pair makes m, which has been edited otherwise, the standby of the gateway that has some routes.
+func (d *draft) pair(old *Member, m Member, p Pairing, routes []netip.Prefix) error {
+	gateway, ok := d.Member(p.Gateway)
+	rival, taken := d.pairs[p.Gateway]
+	switch {
+	case !ok:
+		return fmt.Errorf("%w: the standby's gateway", ErrNotMember)
+	case len(amend(routes, gateway.Routes, nil)) > 0:
+		return fmt.Errorf("%w: %s does not route %s", ErrInvalid, gateway.Name, amend(routes, gateway.Routes, nil)[0])
+	case m.Phone() || len(old.Routes)+len(d.Phones(m.Key)) > 0:
+		return fmt.Errorf("%w: a standby runs qmesh, and has no routes or phones of its own", ErrInvalid)
+	case taken && rival.standby.Key != m.Key:
+		return fmt.Errorf("%w: %s stands by for %s already", ErrTaken, rival.standby.Name, gateway.Name)
+	}
+	sharing := *gateway
+	sharing.Shared = p.Shared
+	if err := sharing.checkShared(); err != nil {
+		return err
+	}
+	m.StandsBy = gateway.Key
+	d.put(gateway, &sharing)
+	d.put(old, &m)
+	return nil
+}
+
+func (m *Member) checkShared() error {
+	if len(m.Shared) == 0 || len(m.Shared) > MaxRoutes {
+		return fmt.Errorf("%w: a gateway shares 1 to %d addresses with its standby", ErrInvalid, MaxRoutes)
+	}
+	for i, address := range m.Shared {
+		host := m.Routing(address.Prev()) && m.Routing(address) && m.Routing(address.Next())
+		if !host || slices.Contains(m.Shared[:i], address) {
+			return fmt.Errorf("%w: the shared address %s is listed twice, or is no machine's in a subnet that %s routes", ErrInvalid, address, m.Name)
+		}
+	}
+	return nil
+}
+
+// setStandsBy changes whom the standby of a gateway stands by for, if it has one. The zero key ends its role.
+func (d *draft) setStandsBy(gateway, next wire.Key) {
+	if p, ok := d.pairs[gateway]; ok {
+		m := *p.standby
+		m.StandsBy = next
+		d.put(p.standby, &m)
+	}
+}
+
+// promote gives a member the routes, phones and shared addresses of a removed gateway, whose replacement will stand by for it.
+func (d *draft) promote(heir *Member, place Place) {
+	m := *heir
+	m.StandsBy, m.Routes = wire.Key{}, amend(m.Routes, nil, d.stillFree(place.Routes, heir))
+	m.Shared = lists.Filter(place.Shared, m.Routing)
+	d.put(heir, &m)
+	place.Routes, place.Shared, place.StandsBy, place.Promoted = nil, nil, m.Key, m.Key
+	d.keepPlace(place)
+	d.handOn(succession{gateways: heirs{place.Key: m.Key}})
+}
+
+// inheritPair gives a replacement the part that its place had in a pair.
+func (d *draft) inheritPair(heir *Member, place Place) {
+	m, partner := *heir, d.succession().gateways.of(place.StandsBy)
+	vacated, _ := d.Place(partner)
+	gateway, stays := d.Member(partner)
+	_, taken := d.pairs[partner]
+	switch {
+	case m.Phone():
+	case len(place.Shared) > 0:
+		m.Shared = lists.Filter(place.Shared, m.Routing)
+		d.put(heir, &m)
+		d.setStandsBy(place.Key, m.Key)
+	case len(vacated.Routes) == 0 || len(m.Routes) > 0 || taken:
+	case stays:
+		m.StandsBy = gateway.Key
+		d.put(heir, &m)
+	default: // both were removed, and the first to be replaced leads
+		d.promote(heir, vacated)
+	}
+}

@@ -1,0 +1,46 @@
+package envelope
+
+import (
+	"net/netip"
+	"time"
+
+	"qmesh/internal/core/policy"
+)
+
+// A Claim is what a gateway or its standby says of itself.
+type Claim struct {
+	// Leads is true if it has the pair's shared addresses, and For is the age of that claim, which may be negative.
+	Leads bool          `cbor:"1,keyasint,omitempty"`
+	For   time.Duration `cbor:"2,keyasint,omitempty"`
+	// Leased is true if its gate forwards packets.
+	Leased bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Limits on one handover, which then fits an envelope whichever of the three it holds.
+const (
+	MaxHandedPhones = 32
+	MaxHandedNotes  = 16
+)
+
+// A Handover passes only between the two members of a pair. It holds what one needs to take over from the other.
+type Handover struct {
+	// WantsKeys is set in a standby's queries until it has had Keys.
+	WantsKeys bool `cbor:"1,keyasint,omitempty"`
+	// Keys are those that phones know the gateway by, encrypted to the standby.
+	Keys []byte `cbor:"2,keyasint,omitempty"`
+	// Ready is true if the sender could take the shared addresses. Port is where it would answer phones.
+	Ready bool   `cbor:"3,keyasint,omitempty"`
+	Port  uint16 `cbor:"4,keyasint,omitempty"`
+	// Batch numbers a reply's Phones and Notes. A query names the last batch that has arrived.
+	Batch  uint64           `cbor:"5,keyasint,omitempty"`
+	Phones []Phone          `cbor:"6,keyasint,omitempty"`
+	Notes  []policy.Opening `cbor:"7,keyasint,omitempty"`
+}
+
+// A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.
+type Phone struct {
+	_       struct{} `cbor:",toarray"`
+	Addr    netip.Addr
+	At      netip.AddrPort
+	Gateway [4]byte
+}

@@ -1,0 +1,63 @@
+package tunnel
+
+import (
+	"net/netip"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/device/tunnel/pair"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/transport"
+)
+
+// Seat returns this device's part in a pair of a gateway and its standby.
+func (t *Tunnel) Seat() *pair.Seat { return t.seat }
+
+func (t *Tunnel) attachToPairs() {
+	send := func(to wire.Key, m envelope.Message) { t.cfg.Mux.Send(to, packet.Handshakes, m.Encode()) }
+	cfg := pair.Config{
+		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
+		Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
+	}
+	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
+		cfg.AnswerFrom = mux.AnswerFrom
+	}
+	t.seat, t.finder = pair.NewSeat(cfg), pair.NewFinder(t.filter, send)
+	t.running.Go(func() { t.seat.Run(t.ctx) })
+	t.running.Go(func() { t.finder.Run(t.ctx) })
+}
+
+// isHome reports whether a link is the one that some served hosts are on.
+func (t *Tunnel) isHome(link int, hosts netip.Prefix) bool {
+	if t.host != nil {
+		return t.host.IsHome(link, hosts)
+	}
+	return t.ways != nil && t.ways.IsHome(link, hosts)
+}
+
+// receiveLead needs no lease, so that a pair can move the lead away from a member that has lapsed.
+func (t *Tunnel) receiveLead(from wire.Key, m envelope.Message) wire.Refusal {
+	if refusal := t.filter.Refuses(from); filter.Final(refusal) {
+		return refusal
+	}
+	if m.Kind == envelope.LeadQuery {
+		t.seat.Query(from, m)
+	} else {
+		t.seat.Reply(from, m)
+		t.finder.Reply(from, m)
+	}
+	return ""
+}
+
+// A leaderMux sends to phones only while this device may.
+type leaderMux struct {
+	Mux
+	t *Tunnel
+}
+
+func (m leaderMux) SendTunnel(to packet.Remote, packets ...[]byte) {
+	if !to.Addr.IsValid() || !m.t.seat.Mute() {
+		m.Mux.SendTunnel(to, packets...)
+	}
+}

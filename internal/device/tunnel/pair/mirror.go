@@ -1,0 +1,78 @@
+package pair
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/envelope"
+)
+
+// refreshNotesEvery keeps the partner from forgetting a long connection, whose packets it does not see.
+const refreshNotesEvery = time.Hour
+
+// A mirror keeps the member that does not lead told of who opened each TCP connection, and of where each phone is.
+// The leader offers one batch until a query names it.
+type mirror struct {
+	// follower marks the run of the partner that has been sent everything, at began.
+	follower nonce
+	began    time.Duration
+	offered  envelope.Handover
+	notes    []policy.Opening
+	// sent holds the phones as the partner has been told of them, and heard as it has told of them.
+	sent, heard map[netip.Addr]envelope.Phone
+}
+
+// restart has everything sent afresh.
+func (m *mirror) restart() { m.follower = nonce{} }
+
+func (m *mirror) next(cfg Config, query envelope.Message, now time.Duration) envelope.Handover {
+	if m.sent == nil || m.follower != query.Nonce || now-m.began >= refreshNotesEvery {
+		m.follower, m.began, m.sent = query.Nonce, now, map[netip.Addr]envelope.Phone{}
+		m.notes = cfg.Gate.PartnerNotes(true, now)
+	} else if m.offered.Batch != 0 && m.offered.Batch != query.Handover.Batch {
+		return m.offered
+	}
+	m.offered = envelope.Handover{Phones: m.movedPhones(cfg.Phones.PhonesHeard())}
+	if len(m.notes) == 0 {
+		m.notes = cfg.Gate.PartnerNotes(false, now)
+	}
+	if n := min(len(m.notes), envelope.MaxHandedNotes); m.offered.Phones == nil {
+		m.offered.Notes, m.notes = m.notes[:n], m.notes[n:]
+	}
+	if len(m.offered.Phones)+len(m.offered.Notes) > 0 {
+		m.offered.Batch = rand.Uint64() | 1
+	}
+	return m.offered
+}
+
+func (m *mirror) movedPhones(all []envelope.Phone) (moved []envelope.Phone) {
+	for _, phone := range all {
+		if m.sent[phone.Addr] != phone && len(moved) < envelope.MaxHandedPhones {
+			m.sent[phone.Addr], moved = phone, append(moved, phone)
+		}
+	}
+	return moved
+}
+
+func (m *mirror) take(cfg Config, h envelope.Handover) {
+	pass := cfg.Pass()
+	pass.Mirror(h.Notes)
+	if m.heard == nil {
+		m.heard = map[netip.Addr]envelope.Phone{}
+	}
+	for _, phone := range h.Phones {
+		if _, member := cfg.View().Roster.ByAddr(phone.Addr); member {
+			m.heard[phone.Addr] = phone
+		}
+	}
+}
+
+// takePhones returns those that the partner has told of, once.
+func (m *mirror) takePhones() []envelope.Phone {
+	defer clear(m.heard)
+	return slices.Collect(maps.Values(m.heard))
+}

@@ -1,0 +1,255 @@
+package pair
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/rand"
+	"log/slog"
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/filter"
+)
+
+var shared, scanner = netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.50")
+
+// A world is a pair and a far member in virtual time, with a model of VRRP.
+type world struct {
+	t                 *testing.T
+	now               time.Duration
+	first, spare, far *node
+	// noVRRP is true while the LAN drops it.
+	noVRRP bool
+	// moves counts the times that a machine has taken the address.
+	moves int
+}
+
+type node struct {
+	Phones
+	view   view.View
+	filter *filter.Filter
+	seat   *Seat
+	finder *Finder
+	keys   []*ecdh.PrivateKey
+	// cut is true while it is off the network.
+	cut, holds bool
+	priority   int
+	// unopposed counts the ticks for which it has heard no better holder.
+	unopposed int
+	last      envelope.Message
+}
+
+func (w *world) Now() clock.Time                       { return clock.Time{Boot: w.now} }
+func (*world) Machine() clock.Machine                  { return clock.Machine{} }
+func (n *node) GatewayKeys() []*ecdh.PrivateKey        { return n.keys }
+func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, keys...) }
+func (*node) PhonesHeard() []envelope.Phone            { return nil }
+func (*node) ForgetPhones()                            {}
+
+func (w *world) nodes() []*node { return []*node{w.first, w.spare, w.far} }
+
+// unproved returns a world whose standby has had no proof of the LAN.
+func unproved(t *testing.T) *world {
+	w := &world{t: t, now: time.Minute, first: &node{}, spare: &node{}, far: &node{}}
+	c := roster.Change{Format: 4}
+	for i, n := range w.nodes() {
+		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
+		n.keys, n.view = []*ecdh.PrivateKey{key}, view.View{Self: wire.Key{byte(i + 1)}, LeaseEnd: time.Hour}
+		c.Add = append(c.Add, roster.Member{Key: n.view.Self, Tunnel: wire.TunnelKey(key.PublicKey().Bytes()), Name: string(rune('a' + i)), Networks: []string{"clinic"}})
+	}
+	c.Add[0].Routes = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
+	c.Edit = []roster.MemberEdit{{Key: c.Add[1].Key, AddRoutes: c.Add[0].Routes, Standby: &roster.Pairing{Gateway: c.Add[0].Key, Shared: []netip.Addr{shared}}}}
+	r, problems := roster.Empty().Apply(c)
+	if problems != nil {
+		t.Fatal(problems)
+	}
+	for _, n := range w.nodes() {
+		n.view.Roster = r
+		w.boot(n)
+	}
+	w.run(5 * time.Second)
+	return w
+}
+
+func newWorld(t *testing.T) *world {
+	w := unproved(t)
+	w.spare.seat.arming.proved = w.first.view.Self
+	w.run(time.Minute)
+	w.leads(w.first, 1)
+	return w
+}
+
+func (w *world) boot(n *node) {
+	send := func(to wire.Key, m envelope.Message) {
+		peer := w.nodes()[to[0]-1]
+		switch {
+		case n.cut || peer.cut || peer.view.IsBarred(n.view.Self):
+		case m.Kind == envelope.LeadQuery:
+			peer.seat.Query(n.view.Self, m)
+		default:
+			if m.Claim.Leads {
+				peer.last = m
+			}
+			peer.seat.Reply(n.view.Self, m)
+			peer.finder.Reply(n.view.Self, m)
+		}
+	}
+	assigned := func() []Assigned { // on a link that no machine has, so that no question leaves
+		all := []Assigned{{Prefix: netip.MustParsePrefix("192.0.2.3/24"), Index: math.MaxInt32}}
+		if n.holds {
+			all = append(all, Assigned{Prefix: single(shared)})
+		}
+		return all
+	}
+	n.filter = &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return &n.view }, Clock: w}
+	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
+		Filter: n.filter, Send: send, Phones: n, Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// run has the far member send to the scanner all the while.
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; w.now += tickEvery {
+		w.contend(w.first, w.spare)
+		w.contend(w.spare, w.first)
+		w.far.finder.Sending(w.first.view.Self, w.now)
+		w.far.finder.tick()
+	}
+}
+
+func (w *world) contend(n, rival *node) {
+	n.seat.tick()
+	n.priority = n.seat.Orders(false).Priority
+	hears := !w.noVRRP && !n.cut && !rival.cut
+	if n.unopposed++; n.priority == abstain || hears && rival.holds && rival.priority >= n.priority {
+		n.unopposed = 0
+	}
+	const masterDown = 8
+	if n.holds = n.unopposed >= masterDown; n.unopposed == masterDown {
+		w.moves++
+	}
+}
+
+// leads checks who has the address, that every device which can know sends the scanner's packets there, and how often the address has moved.
+func (w *world) leads(leader *node, moves int) {
+	w.t.Helper()
+	for i, n := range w.nodes() {
+		if n.cut || w.far.view.IsBarred(n.view.Self) {
+			continue
+		}
+		pass := n.filter.Pass()
+		if carrier, _ := pass.Carrier(scanner); carrier.Key != leader.view.Self || n.holds != (n == leader) {
+			w.t.Errorf("device %d takes %s for the leader, and that it has the address is %v", i, carrier.Name, n.holds)
+		}
+	}
+	if w.moves != moves {
+		w.t.Errorf("the address has been taken %d times, want %d", w.moves, moves)
+	}
+}
+
+func TestTheLeadMovesWithinThreeSecondsAndNeverBack(t *testing.T) {
+	for _, noVRRP := range []bool{false, true} {
+		for _, outage := range []time.Duration{0, 2 * time.Second, time.Minute} {
+			w := newWorld(t)
+			w.noVRRP = noVRRP
+			for i, n := range []*node{w.first, w.spare} {
+				other := w.nodes()[1-i]
+				n.cut = true
+				w.run(3 * time.Second)
+				w.leads(other, 2+i)
+				if n.seat.Orders(false).Announce || !other.seat.Orders(false).Announce {
+					t.Error("the successor is not the only one that announces the address")
+				}
+				w.run(outage)
+				n.cut = false
+				w.run(20 * time.Second)
+				w.leads(other, 2+i)
+			}
+		}
+	}
+}
+
+func TestTheLeadLeavesALapsedMemberOnlyForALeasedOne(t *testing.T) {
+	w := newWorld(t)
+	w.first.view.LeaseEnd, w.spare.view.LeaseEnd = 0, 0
+	w.run(10 * time.Second)
+	w.leads(w.first, 1)
+	w.spare.view.LeaseEnd = time.Hour
+	w.run(3 * time.Second)
+	w.leads(w.spare, 2)
+	w.first.view.LeaseEnd = time.Hour
+	w.run(10 * time.Second)
+	w.leads(w.spare, 2)
+}
+
+func TestARemovedLeaderLosesTheAddressUntold(t *testing.T) {
+	w := newWorld(t)
+	w.far.view.Barred = map[wire.Key]struct{}{w.first.view.Self: {}}
+	w.spare.view.Barred = w.far.view.Barred
+	w.run(2 * time.Second)
+	if w.leads(w.spare, 2); w.first.holds {
+		t.Error("it keeps the address")
+	}
+	if got := w.first.seat.Orders(true).Priority; got >= lapsed {
+		t.Errorf("with no links it has priority %d, and could beat a later standby", got)
+	}
+}
+
+func TestAStandbyNeedsTheKeysAndAProof(t *testing.T) {
+	w := unproved(t)
+	if !slices.ContainsFunc(w.spare.keys, func(key *ecdh.PrivateKey) bool { return key.Equal(w.first.keys[0]) }) || len(w.first.keys) != 1 {
+		t.Error("keys must pass from the gateway to the standby, and not back")
+	}
+	w.first.cut = true
+	if w.run(10 * time.Second); w.spare.holds {
+		t.Error("a standby that may be on another LAN has taken over")
+	}
+}
+
+func TestOnlyThePartnerIsHandedAnything(t *testing.T) {
+	w := newWorld(t)
+	query := envelope.Message{Kind: envelope.LeadQuery, Handover: envelope.Handover{WantsKeys: true}}
+	if w.first.seat.Query(w.far.view.Self, query); w.far.last.Handover.Keys != nil {
+		t.Error("another member is sent the keys")
+	}
+	w.first.seat.Query(w.spare.view.Self, query)
+	if sealed := w.spare.last.Handover.Keys; sealed == nil || bytes.Contains(sealed, []byte(store.FormatKeys(w.first.keys...))) {
+		t.Errorf("the standby is sent %q", sealed)
+	}
+}
+
+func TestAReplayedClaimMovesNothing(t *testing.T) {
+	w := newWorld(t)
+	old := w.far.last
+	w.first.cut = true
+	w.run(3 * time.Second)
+	w.now += 2 * silentAfter
+	w.far.finder.Reply(w.first.view.Self, old)
+	w.leads(w.spare, 2)
+}
+
+func TestTheLargestHandoversFit(t *testing.T) {
+	w := unproved(t)
+	phone := envelope.Phone{Addr: scanner, At: netip.AddrPortFrom(scanner, 65535)}
+	for _, h := range []envelope.Handover{
+		{Keys: sealKeys(slices.Repeat(w.first.keys, store.MaxFormerKeys+1), w.first.seat.members)},
+		{Phones: slices.Repeat([]envelope.Phone{phone}, envelope.MaxHandedPhones)},
+		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},
+	} {
+		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
+		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Leased: true, For: math.MaxInt64}, Handover: h}.Encode()
+		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {
+			t.Errorf("%d bytes: %v", len(body), err)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package pair
+
+import (
+	"time"
+
+	"qmesh/internal/device/tunnel/envelope"
+)
+
+// A standing is all that decides one member's VRRP priority.
+type standing struct {
+	// able is false if the member is shut out, cannot take the addresses, or is a standby that has not been armed.
+	able    bool
+	standby bool
+	// alone is true if it has no partner that may carry anything.
+	alone bool
+	// supervised is true if something obeys its priority, and isolated if it is linked to no member.
+	supervised, isolated bool
+	// starting is true until it has heard its partner, or has had time to.
+	starting     bool
+	partnerHeard bool
+	// tookOver is true from when it takes the addresses until its partner says that it lacks them.
+	tookOver     bool
+	own, partner envelope.Claim
+}
+
+// The priorities. The holder of the addresses outranks an equal, so they move only to a member in better shape, and never back by themselves.
+const (
+	abstain = 0
+	// outcast is all that a removed member can tell of itself, since nobody speaks to it.
+	outcast = 30
+	lapsed  = 50
+	leased  = 150
+	// These are added: for the gateway, for the holder, and for one that took over, since its partner may return as a holder too.
+	asGateway, asHolder, asSuccessor = 1, 50, 20
+	// sole beats a removed partner that has not heard of its removal.
+	sole = 250
+)
+
+func (s standing) priority() int {
+	switch {
+	case !s.able:
+		return abstain
+	case s.alone && s.isolated:
+		return outcast + asGateway
+	case s.alone:
+		return sole
+	case s.yields():
+		return abstain
+	case s.isolated && !s.partnerHeard:
+		return outcast
+	}
+	priority := lapsed
+	if s.own.Leased {
+		priority = leased
+	}
+	if !s.standby {
+		priority += asGateway
+	}
+	if s.own.Leads {
+		priority += asHolder
+	}
+	if s.own.Leads && s.tookOver {
+		priority += asSuccessor
+	}
+	return priority
+}
+
+// yields reports whether the partner has the better right. So there is one leader even where a switch or a firewall drops VRRP.
+func (s standing) yields() bool {
+	switch {
+	case s.own.Leads:
+		return !s.carries()
+	case s.partner.Leads:
+		return s.partner.Leased || !s.own.Leased
+	}
+	return s.starting
+}
+
+// carries reports whether the pair's packets are this member's to forward. While neither has the addresses, they are the gateway's.
+func (s standing) carries() bool {
+	if s.standby {
+		return s.alone || standbyWins(s.partner, s.own)
+	}
+	return s.alone || !standbyWins(s.own, s.partner)
+}
+
+// announces reports whether this member should keep telling the LAN that the addresses are here. One that
+// has stopped hearing others may be the faulty one, and must not draw the LAN away from its successor.
+func (s standing) announces() bool {
+	mayBeDeaf := s.isolated || !s.partnerHeard && !s.tookOver && !s.alone
+	return s.own.Leads && s.carries() && !mayBeDeaf
+}
+
+// muteAt returns when this member must stop sending to phones, unless it is judged again before that, or 0 for never.
+func (s standing) muteAt(now time.Duration) time.Duration {
+	switch {
+	case s.able && s.supervised && !s.own.Leads: // phones answer to the shared address
+	case s.alone:
+		return 0
+	case s.carries() && (s.own.Leads || !s.starting):
+		return now + silentAfter
+	}
+	return now
+}
+
+// takeoverWithin is how soon after they last spoke a member's partner must take over, to have the earlier claim.
+// That is enough for a failover, and too little to carry the partner to another LAN.
+const takeoverWithin = 8 * time.Second
+
+// A tenure dates a member's claim.
+type tenure struct {
+	since    time.Duration
+	tookOver bool
+}
+
+func (t *tenure) follow(holds bool, partner word, now time.Duration) {
+	switch {
+	case !holds:
+		*t = tenure{since: now, tookOver: true}
+	case t.since == 0, partner.fresh(now) && !partner.Leads:
+		*t = tenure{since: now + takeoverWithin}
+	}
+}

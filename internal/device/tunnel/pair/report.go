@@ -1,0 +1,99 @@
+package pair
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+// Orders say what this machine is to do about the shared addresses.
+type Orders struct {
+	Berths []Berth
+	// Priority is VRRP's. With 0 the machine must not have the addresses.
+	Priority int
+	// Announce is true while it should send gratuitous ARP for them.
+	Announce bool
+}
+
+// Orders is for a caller that obeys them, and asks again several times a second. isolated says that the daemon has no links.
+func (s *Seat) Orders(isolated bool) Orders {
+	now := s.cfg.Clock.Now().Boot
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled = now; s.lan.obstacle != "" {
+		return Orders{}
+	}
+	standing := s.standing
+	standing.isolated = isolated
+	if now-s.ticked >= silentAfter { // the daemon has stood still, and may have lost the addresses
+		standing.own.Leads, standing.own.Leased = false, false
+	}
+	return Orders{s.lan.berths, standing.priority(), standing.announces()}
+}
+
+func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-s.polled < listenFor }
+
+// A Report says how this device's pair stands. It is zero if the device has no shared addresses.
+type Report struct {
+	// Standby is empty if there is none that may carry anything.
+	Gateway, Standby, Leader string
+	Shared                   []netip.Addr
+	// Ready is true if one leads, and the other would take over now.
+	Ready bool
+	// Mirrored counts the open connections that the partner has told of.
+	Mirrored int
+	Warnings []string
+}
+
+// Report is for status.
+func (s *Seat) Report() (r Report) {
+	v, now := s.cfg.View(), s.cfg.Clock.Now().Boot
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.self == nil {
+		if self, ok := v.Member(v.Self); ok && self.IsStandby() {
+			r.Warnings = []string{fmt.Sprintf("this device cannot stand by for %s: both must be members with the same home network, other networks and tags, "+
+				"and share an address; see 'qmesh devices'", v.Roster.Label(self.StandsBy))}
+		}
+		return r
+	}
+	r = Report{Gateway: s.gateway.Name, Leader: s.self.Name, Shared: s.gateway.Shared, Mirrored: s.cfg.Gate.Mirrored(now)}
+	if standby, ok := v.Roster.Standby(s.gateway.Key); ok {
+		r.Standby = standby.Name
+	}
+	if !s.standing.carries() {
+		r.Leader = s.partner.Name
+	}
+	if trouble := s.trouble(now); trouble != "" {
+		r.Warnings = []string{"failover is not ready, because " + trouble}
+	} else {
+		r.Ready = s.standing.able && s.standing.own.Leads != s.standing.partner.Leads && !s.standing.alone
+	}
+	if err := s.arming.unsaved(); err != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("after a restart this standby cannot take over until it has heard its gateway, since what that gave it cannot be saved: %v", err))
+	}
+	return r
+}
+
+// trouble gives the first thing that an operator has to mend.
+func (s *Seat) trouble(now time.Duration) string {
+	switch {
+	case !s.supervised(now):
+		return "nothing moves the shared address on this machine: install keepalived, and run 'sudo systemctl enable --now qmesh-failover' or 'sudo qmesh failover'"
+	case s.lan.obstacle != "":
+		return s.lan.obstacle
+	case s.partner == nil:
+		return ""
+	case !s.standing.partnerHeard:
+		return s.partner.Name + " is not answering: check its power, its cable and its daemon"
+	case !s.told.Ready:
+		return s.partner.Name + " is not ready: run 'qmesh status' there"
+	case !s.standing.able:
+		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
+	case s.told.Port != s.cfg.Port:
+		return fmt.Sprintf("%s listens on port %d and this device on %d, while a phone knows only one: give both the same --listen", s.partner.Name, s.told.Port, s.cfg.Port)
+	}
+	return ""
+}

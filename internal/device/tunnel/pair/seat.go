@@ -1,0 +1,274 @@
+package pair
+
+import (
+	"context"
+	"crypto/ecdh"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/wait"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/filter"
+)
+
+// listenFor is how long a member that starts, or has stood still, waits to hear whether its partner leads.
+const listenFor = 3 * time.Second
+
+// Phones is what a Seat needs of a *session.Table.
+type Phones interface {
+	GatewayKeys() []*ecdh.PrivateKey
+	AddGatewayKeys([]*ecdh.PrivateKey)
+	PhonesHeard() []envelope.Phone
+	CallPhone(envelope.Phone)
+	ForgetPhones()
+}
+
+// Config is what NewSeat needs. No function may block.
+type Config struct {
+	*filter.Filter
+	Send   Send
+	Phones Phones
+	// Dir is the state directory, or empty.
+	Dir  string
+	Port uint16
+	// Assignments is as a rule the function of that name, and IsHome reports whether a link is the one that some served hosts are on.
+	Assignments func() []Assigned
+	IsHome      func(link int, hosts netip.Prefix) bool
+	// AnswerFrom has what is sent to a phone leave from a shared address, on a link.
+	AnswerFrom func(source netip.Addr, link int, phone netip.AddrPort)
+	Logger     *slog.Logger
+}
+
+// A Seat is this device's part in a pair. It is idle unless the log gives the device shared addresses.
+type Seat struct {
+	cfg     Config
+	nonce   nonce
+	changed chan struct{}
+	arming  *arming
+	// muteAt is the reading of clock.Time.Boot from which Mute is true, or 0 for never.
+	muteAt atomic.Int64
+
+	mu sync.Mutex
+	members
+	standing standing
+	lan      lan
+	said     word
+	tenure   tenure
+	// told is the rest of the partner's last reply.
+	told   envelope.Handover
+	mirror mirror
+	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders.
+	ticked, woke, asked, polled time.Duration
+}
+
+// members are the devices of a pair, as one of them sees it.
+type members struct {
+	// self and gateway are nil unless the device has shared addresses. partner is nil too if that is shut out.
+	self, gateway, partner *roster.Member
+}
+
+// NewSeat returns a Seat that does nothing before Run.
+func NewSeat(cfg Config) *Seat {
+	return &Seat{cfg: cfg, nonce: newNonce(), changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
+}
+
+// ViewChanged must follow each new view. It never blocks.
+func (s *Seat) ViewChanged() { wait.Signal(s.changed) }
+
+// Run works until ctx ends.
+func (s *Seat) Run(ctx context.Context) {
+	defer s.arming.asker.Test(nil)
+	for {
+		var next <-chan time.Time
+		if s.tick() {
+			next = time.After(tickEvery)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.changed:
+		case <-next:
+		}
+	}
+}
+
+func (s *Seat) findMembers() (m members, shutOut bool) {
+	v, now := s.cfg.View(), s.cfg.Clock.Now()
+	self, ok := v.Roster.Member(v.Self)
+	if !ok || len(v.Roster.Principal(self).Shared) == 0 {
+		return m, true
+	}
+	m.self, m.gateway = self, v.Roster.Principal(self)
+	if partner, ok := v.Roster.Partner(v.Self); ok && policy.Standing(v, now, partner) == "" {
+		m.partner = partner
+	}
+	return m, policy.Standing(v, now, self) != ""
+}
+
+// tick looks at the log and the machine, and reports whether this device has a part to play.
+func (s *Seat) tick() (seated bool) {
+	m, shutOut := s.findMembers()
+	var found lan
+	if m.self != nil {
+		found = survey(m.gateway.Shared, s.cfg.Assignments(), s.cfg.IsHome)
+	}
+	now := s.cfg.Clock.Now()
+	s.mu.Lock()
+	if s.members, s.lan = m, found; m.self == nil {
+		s.standing = standing{}
+		s.muteAt.Store(0)
+		s.mu.Unlock()
+		s.arming.asker.Test(nil)
+		return false
+	}
+	if s.ticked == 0 || now.Boot-s.ticked >= silentAfter { // the partner may have taken over meanwhile
+		s.woke = now.Boot
+	}
+	s.ticked = now.Boot
+	s.tenure.follow(found.holds, s.said, now.Boot)
+	was := s.standing
+	s.standing = standing{
+		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
+		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
+		own:     envelope.Claim{Leads: found.holds && !shutOut, For: now.Boot - s.tenure.since, Leased: s.cfg.View().Leased(now)},
+		partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
+	}
+	armed := !s.standing.standby || s.standing.alone || s.arming.check(m, found, s.standing.partner.Leads)
+	s.standing.able = armed && !shutOut && found.obstacle == ""
+	if s.Mute() && s.standing.own.Leads && !was.own.Leads { // its handshakes have not left
+		s.cfg.Phones.ForgetPhones()
+	}
+	s.muteAt.Store(int64(s.standing.muteAt(now.Boot)))
+	effects := append(s.follow(was.carries()), s.ask(now.Boot)...)
+	s.mu.Unlock()
+	for _, effect := range effects {
+		effect()
+	}
+	return true
+}
+
+// follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
+func (s *Seat) follow(carried bool) (effects []func()) {
+	carries, leader := s.standing.carries(), s.self
+	if !carries {
+		leader = s.partner
+	}
+	s.cfg.Gate.SetLeader(s.gateway.Key, leader.Key)
+	if carries == carried {
+		return nil
+	}
+	s.cfg.Logger.Info("the subnets and phones have a new leader", "gateway", s.gateway.Name, "leader", leader.Name)
+	if !carries {
+		return []func(){s.cfg.Phones.ForgetPhones}
+	}
+	s.mirror.restart()
+	return nil
+}
+
+// ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
+func (s *Seat) ask(now time.Duration) (effects []func()) {
+	if s.standing.own.Leads && s.standing.carries() {
+		for _, phone := range s.mirror.takePhones() {
+			berths := s.lan.berths
+			effects = append(effects, func() { s.call(phone, berths) })
+		}
+	}
+	if s.partner == nil || now-s.asked < askEvery {
+		return effects
+	}
+	to, query := s.partner.Key, s.query(now)
+	return append(effects, func() { s.cfg.Send(to, query) })
+}
+
+func (s *Seat) query(now time.Duration) envelope.Message {
+	query := s.nonce.query(now)
+	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.standing.standby && s.arming.wantsKeys(s.gateway.Key), Batch: s.told.Batch}
+	return query
+}
+
+// call comes from the address that the phone dials, or a phone that roams would stay with this machine.
+func (s *Seat) call(phone envelope.Phone, berths []Berth) {
+	from := berths[0]
+	for _, b := range berths {
+		if b.Own.Contains(phone.At.Addr()) {
+			from = b
+		}
+	}
+	s.cfg.AnswerFrom(from.Shared, from.Own.Index, phone.At)
+	s.cfg.Phones.CallPhone(phone)
+}
+
+// Mute reports whether nothing may be sent to a phone. A phone follows whoever has its gateway's key, so one
+// packet from a member that has lost the lead, or has stood still and may have, would take it from the leader.
+func (s *Seat) Mute() bool {
+	at := time.Duration(s.muteAt.Load())
+	return at != 0 && s.cfg.Clock.Now().Boot >= at
+}
+
+func (s *Seat) isPartner(key wire.Key) bool { return s.partner != nil && s.partner.Key == key }
+
+// Query answers a member that asks who leads. Only the partner is handed anything.
+func (s *Seat) Query(from wire.Key, query envelope.Message) {
+	now := s.cfg.Clock.Now().Boot
+	reply := envelope.Message{Kind: envelope.LeadReply, Nonce: query.Nonce, Sent: query.Sent}
+	s.mu.Lock()
+	reply.Claim = s.standing.own
+	reply.Claim.Leads = reply.Claim.Leads && s.standing.carries() && now-s.ticked < silentAfter
+	if s.isPartner(from) {
+		reply.Handover = s.handOver(query, now)
+	}
+	s.mu.Unlock()
+	s.cfg.Send(from, reply)
+}
+
+func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
+	ready := s.standing.able && s.supervised(now)
+	settled := s.standing.own.Leads || s.standing.partner.Leads
+	switch {
+	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
+	case query.Handover.WantsKeys && !s.standing.standby && ready && settled:
+		h.Keys = sealKeys(s.cfg.Phones.GatewayKeys(), s.members)
+	case s.standing.carries():
+		h = s.mirror.next(s.cfg, query, now)
+	}
+	h.Ready, h.Port = ready, s.cfg.Port
+	return h
+}
+
+// Reply takes a member's answer to a query.
+func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
+	now := s.cfg.Clock.Now().Boot
+	s.mu.Lock()
+	if !s.isPartner(from) || !s.said.take(reply, s.nonce, now) {
+		s.mu.Unlock()
+		return
+	}
+	h := reply.Handover
+	if s.standing.standby && h.Keys != nil {
+		s.arming.takeKeys(h.Keys, s.members)
+	}
+	if s.standing.carries() {
+		h.Batch = 0 // so that it is offered again
+	} else if h.Batch != s.told.Batch {
+		s.mirror.take(s.cfg, h)
+	}
+	s.told = h
+	var query envelope.Message
+	more := h.Batch != 0 && (len(h.Notes) == envelope.MaxHandedNotes || len(h.Phones) > 0)
+	if more {
+		query = s.query(now)
+	}
+	s.mu.Unlock()
+	if more {
+		s.cfg.Send(from, query)
+	}
+}
+
+// Proof takes a gateway's answer to a question on its LAN.
+func (s *Seat) Proof(from wire.Key, answer [16]byte) { s.arming.asker.Heard(from, answer) }

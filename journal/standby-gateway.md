@@ -1,0 +1,66 @@
+# A standby gateway
+
+## The problem
+
+One cheap machine carried a clinic's scanners and all its phones. A tester (a model) failed over by hand, which took 10 signatures and a change on the scanner.
+The target was 3 s, with no signature, no uplink and no server that could choose the leader.
+
+Three parties must agree on who carries a subnet: the LAN, the two machines, and every remote member. None may be trusted with more than a gateway has today.
+
+## What the log says
+
+| option | why not, or why |
+|---|---|
+| Both machines have the route | Names, aliases and rules all assume that one network's routes never overlap. A rule such as `tag:imaging,192.168.1.50` matches by the gateway's tags, so the leader would decide what passes |
+| The subnet stays the gateway's, even after its removal | Rules never change meaning, and the order of concurrent changes does not matter. But each reader of routes and phones must then know of a gateway that is no member, and nobody can edit it |
+| **The subnet stays the gateway's, and its removal promotes the standby** | Chosen. Who leads only picks a tunnel, so two leaders cannot pass a forbidden packet. After a removal the log is an ordinary one again |
+
+A promotion must not change access, so a pair counts only while both have the same networks and tags. That is derived, and not enforced by refusing edits,
+since an edit that takes something away must always land. Changes that race with the removal follow the promotion as they follow a replacement.
+
+The shared address is in the log, so the machines need no settings, and `phone show` can name it anywhere.
+
+## Who leads
+
+VRRP alone cannot see a hung daemon, a lapse or a removal, and it gives two leaders wherever a firewall drops it.
+
+| option | why not, or why |
+|---|---|
+| keepalived as the daemon's child | Every laptop's daemon would need raw sockets, and a hung daemon cannot lower its own priority |
+| keepalived's `track_script` | A process for each check, and only a yes or a no |
+| **A small process that asks the daemon ten times a second, and writes a priority to a tracked file** | Chosen |
+
+The daemons also hear each other over the authenticated channel, and one abstains while the other leads. That costs 1 s of every failover:
+a removal, which skips it, pauses traffic for 0.7 s, and a death for 1.8 s. It buys one leader where VRRP is dropped, and no takeover when only keepalived is starved.
+
+A hung or lapsed machine lowers its priority and does not give the address up, because it may also be the LAN's router, and its partner may be no better.
+
+Remote members ask both machines when packets have gone unanswered for 0.5 s, and every 10 s while a pair is in use. Announcing a takeover was rejected:
+the standby does not know who was talking to the gateway, and telling all 9,800 devices makes every flap a storm.
+
+## Open connections
+
+A gate resets a TCP connection whose opener it does not know, since the rules depend on that. The gate already kept notes for its own restarts, so the leader now sends them to its partner.
+The partner takes no note about its own sockets, and judges each by the rules again.
+
+## What failed
+
+Each row was found by the stories in `e2e/gateways`, and gives the pause before and after that change alone, from single runs.
+
+| wrong guess | what happened | fix | before | after |
+|---|---|---|---|---|
+| The longer holder should win | A gateway that had been cut off took the lead back, with stale phone sessions | A holder's claim is dated 8 s after it last heard its partner, and a successor has a higher priority | 8 s for phones | 0.6 s |
+| Only the gate needs to know who leads | A daemon that woke sent one packet to a phone, which followed it | Nothing is sent to a phone without a verdict from the last second | 15 s | none |
+| A muted handshake does no harm | The next one waited for WireGuard's timer | A new leader forgets its phones' sessions first | 5.5 s | 1.1 s |
+| A machine that wakes should always listen for 3 s | A second fault in that time waited | It stops once it has heard its partner | 2.7 s | 1.8 s |
+| keepalived should repeat gratuitous ARP | A machine that could send but not hear drew the LAN back each second | Only a leader that hears its partner, or took over from it, repeats ARP | 1 ping in 40 answered | 1.7 s |
+| A removed gateway gives the address up | Nobody tells it, so it went on contending, and outranked the next standby | A machine with no links ranks below all that work | | 1.8 s |
+
+## Measurements
+
+`go test ./e2e/gateways -v` prints the longest pause of four pings after each fault.
+
+## What is left
+
+- The lead does not move for a failure of only the leader's uplink. Both machines are as a rule behind one router.
+- The standby's thief has the key that the phones know. A key that belongs to the pair would let the gateway keep its own, but phones that are already enrolled would all need a new code.
