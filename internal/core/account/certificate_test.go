@@ -1,0 +1,33 @@
+package account
+
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+)
+
+// The first three admins decide a removal, and the last three log it. The device then skips ahead by a checkpoint.
+func TestOnlyApprovalsNameTheDeciders(t *testing.T) {
+	for _, approvalsCame := range []bool{false, true} {
+		d := newDeviceIn(t, 4)
+		d.now = time.Now().Unix()
+		n := chaintest.Child(d.Head, d.Remove(phone))
+		for _, admin := range d.Admins[2:] {
+			d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, admin)}})
+		}
+		want := "signed []"
+		if approvalsCame {
+			d.sign(d.Admins[:3]...)
+			want = "signed [admin1 admin2 admin3]"
+		}
+		d.Accept(n)
+		d.Fill(200, 0)
+		d.take(d.Checkpoint())
+		r := d.logged()
+		if d.want(r, want+" withdrew [] late [] rejected []"); r.SignersUnknown == approvalsCame || r.CutOff.IsZero() {
+			t.Errorf("with approvals %t: %+v", approvalsCame, r)
+		}
+	}
+}
