@@ -183,6 +183,10 @@ func (w *world) loseDisk(n *node) {
 	if n.durable = (&store.Memory{}); n.backup != nil {
 		n.durable = n.backup.Backup()
 	}
+	if n.life%2 == 0 { // the daemon notices a restored directory, but not a snapshot of the machine
+		n.durable.Write(replica.MarkRestored())
+		n.durable.Sync()
+	}
 	n.forgot, n.claims = n.mayVouch, claims{contact: n.contact}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -196,16 +197,21 @@ func (d *debate) settle() *node {
 		return !slices.ContainsFunc(members[1:], func(n *node) bool { return !maps.Equal(queueAt(n), first) })
 	}
 	if d.wait(6 * d.Latency); !d.waitFor(sealLimit, same) {
+		for _, n := range d.members() {
+			for _, e := range n.ledger().Nodes() {
+				d.say("%s holds %s, backed by %v", n.name, d.oracle.entries[e.Hash].name, d.nameAll(e.Backers()))
+			}
+		}
 		d.fail(Recovers, "the members do not come to hold the same")
 	}
 	return pick(d.rng, d.members()...)
 }
 
-// queueAt counts the backers of each entry, change and removal that waits at a device, and gives the serial of each withdrawal.
+// queueAt counts the serving backers of each entry, change and removal that waits at a device, and gives the serial of each withdrawal.
 func queueAt(n *node) map[[32]byte]int {
 	l, counts := n.ledger(), map[[32]byte]int{}
 	for _, e := range l.Nodes() {
-		if counts[e.Hash] = len(e.Backers()); e.Quorate() {
+		if counts[e.Hash] = len(filter(e.Backers(), l.Roster().Authority().IsAdmin)); e.Quorate() {
 			counts[e.Hash] = e.Needs()
 		}
 		for _, id := range e.IDs {
@@ -224,16 +230,22 @@ func queueAt(n *node) map[[32]byte]int {
 	return counts
 }
 
-// goals returns the ids of what is due, and of all else that a device calls decided or that finishes a change of admins.
+// goals returns the ids of what is due or was saved, and of all else that a device calls decided or that finishes a change of admins.
 func (d *debate) goals(at *node) (ids []string) {
-	waiting := signer.Survey(at.ledger()).Waiting
-	for _, item := range filter(waiting, func(item signer.Item) bool { return item.Settled() || item.Change().Seat }) {
-		ids = append(ids, item.ID)
+	for _, item := range signer.Survey(at.ledger()).Waiting {
+		if c := item.Change(); item.Settled() || c.Seat || d.wasSaved(append(slices.Clip(c.Revives), c.ID())) {
+			ids = append(ids, item.ID)
+		}
 	}
 	for _, x := range filter(d.due(), func(x *wish) bool { return !slices.Contains(ids, x.id) }) {
 		ids = append(ids, x.id)
 	}
 	return ids
+}
+
+// wasSaved reports whether any of some changes has been saved. If the admins have changed since, the tool asks for its approval again.
+func (d *debate) wasSaved(ids []wire.Hash) bool {
+	return slices.ContainsFunc(d.oracle.order, func(e *entry) bool { return e.saved && len(lists.Among(e.IDs, ids)) > 0 })
 }
 
 // follow runs the one command that `qmesh pending` prints for some goals. That gives the
