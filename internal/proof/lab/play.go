@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
@@ -35,6 +37,7 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 	var running sync.WaitGroup
 	defer running.Wait()
 	last, removals := map[string]chan struct{}{}, map[string]chan struct{}{}
+	var leaving []string
 	for _, step := range steps {
 		due := zero.Add(step.At)
 		if err := wait.Until(outer, due); err != nil {
@@ -61,8 +64,11 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 				last[name] = done
 			}
 		}
+		left := leaving
+		leaving = slices.Concat(leaving, l.retires(step))
 		running.Go(func() {
 			defer close(done)
+			l.awaitRetirement(ctx, step, left)
 			for _, other := range earlier {
 				<-other
 			}
@@ -74,6 +80,28 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 		})
 	}
 	return wait.Until(outer, zero.Add(l.Plan.Duration))
+}
+
+// retires returns the admins whom a step retires.
+func (l *Lab) retires(s scenario.Step) []string {
+	if s.Do != scenario.Change || len(s.Args) == 0 || s.Args[0] != "admin" {
+		return nil
+	}
+	return lists.Without(lists.Among(s.Args, l.Plan.AdminNames), s.Appoints())
+}
+
+// awaitRetirement holds up a step that picks its own approvers, until its desk would pick none of some admins.
+// An approval stops counting when its admin retires.
+func (l *Lab) awaitRetirement(ctx context.Context, s scenario.Step, admins []string) {
+	if !s.InOffice || len(admins) == 0 {
+		return
+	}
+	for _, desk := range l.local([]string{s.Approvals[0].Place}) {
+		_ = Poll(ctx, spreadPatience, func() bool { // the step itself reports what follows from a failure
+			standing, _, err := desk.standing(ctx)
+			return err == nil && len(lists.Among(standing.Admins, admins)) == 0
+		})
+	}
 }
 
 // outlast keeps stolen devices sending if the admins are late in removing them.
