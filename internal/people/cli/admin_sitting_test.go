@@ -132,3 +132,41 @@ func TestAnApprovalArrivesThoughAChangeOfAdminsOvertakesIt(t *testing.T) {
 	}
 	t.Error("the device does not hold the approval")
 }
+
+// A lossyService refuses the first signatures that it is given, as one whose log has moved on does.
+type lossyService struct {
+	ledgerService
+	refuse func()
+}
+
+func (l *lossyService) Import(ctx context.Context, data []byte) (api.Outcome, error) {
+	if refuse := l.refuse; refuse != nil {
+		l.refuse = nil
+		refuse()
+		return api.Outcome{}, chain.ErrMissing
+	}
+	return l.ledgerService.Import(ctx, data)
+}
+
+// The device goes back to an old disk during the command, so the second round can place nothing either.
+func TestAnApprovalThatNoRoundPublishesFails(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	old, name := org.Ledger(), chaintest.AdminName(0)
+	org.Fill(2, 0)
+	device, keyFile := &lossyService{ledgerService: ledgerService{Ledger: org.Ledger()}}, filepath.Join(t.TempDir(), name)
+	device.refuse = func() { device.Ledger = old }
+	if err := adminkey.Write(keyFile, name, chaintest.Key(1, name)); err != nil {
+		t.Fatal(err)
+	}
+	s, err := newApp(Env{}).sit(t.Context(), device, keyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	item, err := s.prepare(signer.Proposal{Change: roster.Change{Suffix: "wanted.internal"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := s.signInTime(t.Context(), decision{approve: []signer.Item{item}}, signer.Options{}); !errors.Is(err, chain.ErrMissing) || len(old.Nodes()) > 0 {
+		t.Errorf("the device holds %d entries, and the command says: %v", len(old.Nodes()), err)
+	}
+}
