@@ -50,12 +50,7 @@ func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
 	passed := l.Sign("admin4", desk, "edit", desk, "--tag", "passed")
 
 	upgrade(lit...)
-	var proposal lab.Result
-	l.Wait("the vouchers say that they read the new format", patience, func() bool {
-		proposal = l.TrySign("admin1", desk, "set", "format", fmt.Sprint(chain.ApprovalFormat))
-		return proposal.Exit == 0
-	})
-	id := strings.TrimSpace(proposal.Stdout)
+	id := proposeTheSwitch(l, desk)
 	l.Sign("admin3", desk, "approve", ahead, id)
 	for _, admin := range []string{"admin2", "admin1", "admin2", "admin3"} { // the last three leave the undecided change for later
 		l.Sign(admin, desk, "approve", id)
@@ -88,4 +83,37 @@ func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
 	l.Settle()
 	l.Run("clinic5-gateway", "log", "verify")
 	l.Finish(check.OneChain, check.NeverLost, check.Quorum, check.CutOff, check.MembersOnly, check.Tunnels, check.Resume)
+}
+
+// A desk or a tool may be the last thing to be upgraded, and a theft does not wait for that.
+func TestThePreviousToolRemovesADeviceWhileTheSwitchWaits(t *testing.T) {
+	l := labtest.StartOn(t, builds.Previous, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 4, devices: 2}]}`)
+	const desk, lateDesk, stolen, patience = "clinic1-1", "clinic2-1", "clinic3-1", time.Minute
+	l.Install("", "all")
+	l.Fault(scenario.Restart, "all")
+	l.Install(builds.Previous.Build(t, "qmesh-lab"), lateDesk) // its daemon keeps running this release
+	id := proposeTheSwitch(l, desk)
+
+	l.Fault(scenario.Steal, stolen)
+	removal := l.Sign("admin1", desk, "remove", stolen)
+	l.Wait("the previous tool lists the removal", patience, func() bool { return strings.Contains(l.Run(lateDesk, "pending"), removal) })
+	l.Sign("admin4", lateDesk, "approve", removal)
+	l.Sign("admin5", lateDesk, "remove", stolen)
+	l.WaitStatus("the thief is cut off", patience, func(s api.Status) bool { return slices.Contains(s.Barred, stolen) }, "all", "!"+stolen)
+
+	for _, admin := range []string{"admin2", "admin3", "admin1"} {
+		l.Sign(admin, desk, "approve", id)
+	}
+	l.Wait("the log is switched", patience, func() bool { return strings.Contains(l.Run(desk, "log", "--json"), id) })
+	l.Install("", lateDesk)
+	l.Finish(check.OneChain, check.NeverLost, check.CutOff, check.MembersOnly)
+}
+
+func proposeTheSwitch(l *labtest.Lab, desk string) (id string) {
+	var proposal lab.Result
+	l.Wait("the vouchers say that they read the new format", time.Minute, func() bool {
+		proposal = l.TrySign("admin1", desk, "set", "format", fmt.Sprint(chain.ApprovalFormat))
+		return proposal.Exit == 0
+	})
+	return strings.TrimSpace(proposal.Stdout)
 }

@@ -95,6 +95,9 @@ func DecodeBundle(data []byte) (Bundle, error) {
 		return Bundle{}, err
 	}
 	b, err := wire.Decode[Bundle](data[bundlePrefix:])
+	if err == nil {
+		err = b.unwrapSwitch()
+	}
 	if err != nil {
 		return Bundle{}, err
 	}

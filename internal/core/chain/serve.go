@@ -202,10 +202,6 @@ func (l *Ledger) Snapshot() Bundle {
 		return l.bundle()
 	}
 	b := l.Pending()
-	b.Records = slices.DeleteFunc(b.Records, func(r Record) bool { // an older tool refuses a snapshot that holds a later format
-		h := &r.Entry.Header
-		return h.Format > l.head.Header.Format && !l.Node(h.Hash()).live() && len(l.Node(h.Hash()).Backers()) == 0
-	})
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
 	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
 	spare := l.past(Span{From: max(1, l.state.Floor, top-min(top, lately)), To: depth}, snapshotSpare)

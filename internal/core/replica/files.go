@@ -37,7 +37,7 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 	var b chain.Bundle
 	switch what {
 	case Signing:
-		return r.snapshot().Encode(), nil
+		return r.ledger.ForAnyTool(r.snapshot()).Encode(), nil
 	case Everything:
 		b = r.ledger.Export(false)
 		b.Leases = r.v.exportFile(now)

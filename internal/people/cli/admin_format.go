@@ -95,7 +95,7 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
 	}
 	if proposer {
-		s.notef("Upgrade every admin's tool, desk and agent first. While this waits, an older one can sign nothing at an upgraded device, not even a removal.")
+		s.notef("Upgrade every admin's tool, desk and agent first. An older one cannot see this change, and can sign nothing once it lands, not even a removal.")
 	}
 	if len(r.Missing) > 0 && members.Format() < chain.CertificateFormat && format >= chain.CertificateFormat {
 		s.notef("WARNING: until it is upgraded, such a device obeys a removal only once a quorum has signed its entry, never by text, and not at all after the next change of admins.")
