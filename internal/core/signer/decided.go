@@ -56,8 +56,9 @@ func (o *outlook) drive(opt Options) *drive {
 	}
 	due := o.due(o.Base())
 	d := &drive{outlook: o, decided: lists.Filter(due, o.unasked)}
-	seatsOnly := !slices.ContainsFunc(d.decided, o.settled)
-	if len(d.decided) == 0 || seatsOnly && len(o.obstacles()) == 0 { // such a seating can share the next change's entry
+	// A seating alone can share the entry of the next change, or of one that the owner is approving.
+	shares := !slices.ContainsFunc(d.decided, o.settled) && (o.decides || len(o.obstacles()) == 0)
+	if len(d.decided) == 0 || shares {
 		return nil
 	}
 	d.clear = o.outlookOver(func(n *chain.Node) bool { return len(o.undecidedIn(n)) == 0 })

@@ -189,7 +189,6 @@ func TestAReplacementLandsOnceItsApproversDecideTheRemovalAheadOfIt(t *testing.T
 	}
 }
 
-// Admin2 wants the undecided change, and used to put it back beside the seating in term after term.
 func TestASeatingGoesAheadOfAnUndecidedChange(t *testing.T) {
 	w := withApprovals(t, 9, 0)
 	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin10")}}, 1, 2, 3, 4, 5)
@@ -203,5 +202,16 @@ func TestASeatingGoesAheadOfAnUndecidedChange(t *testing.T) {
 	}
 	if !w.mesh.Roster().Authority().IsAdmin(w.key(10).Public()) {
 		t.Errorf("the successor is not seated\n%s", w)
+	}
+}
+
+func TestASeatingCostsTheNextChangesNoCommand(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(1).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin10")}}, 1, 2, 3, 4, 5)
+	for _, c := range []roster.Change{{AddVouchers: []wire.Key{w.org.Key(laptop)}}, w.add("next"), w.add("last")} {
+		id := w.propose(2, w.mesh, c)
+		if w.approve(w.mesh, id, 3, 4, 5, 6); w.listed(id) {
+			t.Fatalf("five commands are not enough\n%s", w)
+		}
 	}
 }

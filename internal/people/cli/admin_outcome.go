@@ -56,7 +56,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
 		}
 	}
-	if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Or != "" }); i >= 0 && !told {
+	if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Or != "" && !item.Seating }); i >= 0 && !told {
 		s.notef("%s: %s", waiting[i].ID, signatures(waiting[i]))
 		s.advise(waiting[i])
 	}

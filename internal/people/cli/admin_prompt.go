@@ -56,7 +56,7 @@ func (s *sitting) show(d decision) {
 	for _, item := range waiting {
 		switch {
 		case decided[item.Hash()] || !s.view.Owes(item):
-		case item.NeedsOnlyVotes():
+		case item.NeedsOnlyVotes() || item.Seating:
 			writeLine(out, "Also vote for %s, which a quorum has approved: %s", item.ID, item.Summary)
 		default:
 			writeLine(out, "Vote again for %s, which you approved or which is saved: %s", item.ID, item.Summary)

@@ -207,7 +207,7 @@ func (d *debate) settle() *node {
 	return pick(d.rng, d.members()...)
 }
 
-// queueAt counts the serving backers of each entry, change and removal that waits at a device, and gives the serial of each withdrawal.
+// queueAt counts the serving backers of each entry, change and removal that waits at a device, with -1 for what is decided. It also gives each admin's last word.
 func queueAt(n *node) map[[32]byte]int {
 	l, counts := n.ledger(), map[[32]byte]int{}
 	for _, e := range l.Nodes() {
@@ -215,7 +215,10 @@ func queueAt(n *node) map[[32]byte]int {
 			counts[e.Hash] = e.Needs()
 		}
 		for _, id := range e.IDs {
-			counts[id] = len(l.Willing(id))
+			t, decided := l.Tally(id)
+			if counts[id] = len(t.Approvals); decided {
+				counts[id] = -1
+			}
 		}
 	}
 	for _, r := range l.Removals() {

@@ -153,7 +153,7 @@ func (w *world) collude() {
 // spoke records an admin's withdrawals as they leave it.
 func (o *oracle) spoke(words []chain.Withdrawal, who string) {
 	for _, word := range words {
-		o.w.say("%s says %d (renews: %v) on %v and %d changes", who, word.Serial, word.Renews, o.w.nameAll(word.Keys), len(word.Changes))
+		o.w.say("%s says %d (renews: %v) on %v and the changes %.4s", who, word.Serial, word.Renews, o.w.nameAll(word.Keys), word.Changes)
 		o.w.seen["withdrawals"]++
 		for _, key := range word.Keys {
 			o.note(word, key, func(e *entry) bool { return slices.Contains(e.Removes, key) })
