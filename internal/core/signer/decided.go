@@ -56,9 +56,7 @@ func (o *outlook) drive(opt Options) *drive {
 	}
 	due := o.due(o.Base())
 	d := &drive{outlook: o, decided: lists.Filter(due, o.unasked)}
-	// A seating alone can share the entry of the next change, or of one that the owner is approving.
-	shares := !slices.ContainsFunc(d.decided, o.settled) && (o.decides || len(o.obstacles()) == 0)
-	if len(d.decided) == 0 || shares {
+	if len(d.decided) == 0 || !slices.ContainsFunc(d.decided, o.settled) && o.seatingCanShare() {
 		return nil
 	}
 	d.clear = o.outlookOver(func(n *chain.Node) bool { return len(o.undecidedIn(n)) == 0 })
@@ -74,6 +72,12 @@ func (o *outlook) drive(opt Options) *drive {
 		d.clear.bestLine = d.line
 	}
 	return d
+}
+
+// seatingCanShare reports whether a seating is better off in the entry of the next change, or of one that the owner is approving.
+func (s *Session) seatingCanShare() bool {
+	again := func(h *held) bool { return slices.Contains(s.repeated, h.public) }
+	return s.decides || len(s.obstacles()) == 0 || slices.ContainsFunc(s.obstacles(), again)
 }
 
 // interrupted reports whether a thaw, the device's catching up or a recall must come before any ordinary vote.
