@@ -27,6 +27,8 @@ const (
 	surveyShare = 10
 	// Where nobody listens, a survey only adds lines to the log. It then gets one part in logShare, but waits at most logLag for that.
 	logShare, logLag = 1000, time.Minute
+	// With more than longQueue changes waiting, one more is no news, and such a survey always waits logLag.
+	longQueue = 4
 )
 
 // attention follows what needs an admin.
@@ -106,10 +108,14 @@ type survey struct {
 
 // due is the earliest time for the next survey.
 func (s *survey) due(heard bool) time.Duration {
-	if heard {
-		return s.at + surveyShare*s.took
+	pause := min(logShare*s.took, logLag)
+	switch {
+	case heard:
+		pause = 0
+	case len(s.items) > longQueue:
+		pause = logLag
 	}
-	return s.at + max(surveyShare*s.took, min(logShare*s.took, logLag))
+	return s.at + max(surveyShare*s.took, pause)
 }
 
 // refresh reports whether the survey is up to date.
