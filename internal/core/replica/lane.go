@@ -196,6 +196,7 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	if bar.Keys = slices.DeleteFunc(keys, l.view.IsBarred); len(bar.Keys) == 0 {
 		return Bar{}, nil // another copy was quicker
 	}
+	bar.Events = make([]view.Event, 0, len(bar.Keys))
 	for _, key := range bar.Keys {
 		l.Note(key)
 		l.ahead[key] = arrival == Hot

@@ -82,17 +82,28 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 			r.reviewLinks()
 		}
 	}
-	for _, key := range news.Barred {
-		e := barredEvent(r.ledger.Roster(), key)
-		r.emit(e)
-		e.Kind = view.Saved
-		r.emitDurable(e)
-	}
+	r.reportBars(news.Barred)
 	r.reportQuarantine(news)
 	r.reportTooLate(news)
 	r.reportProven()
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
+}
+
+// reportBars says "barred" of each key, and "saved" once the disk has it.
+func (r *Replica) reportBars(keys []wire.Key) {
+	if len(keys) == 0 {
+		return
+	}
+	members := r.ledger.Roster()
+	say := func(kind view.Kind) {
+		r.next.Events = slices.Grow(r.next.Events, len(keys))
+		for _, key := range keys {
+			r.emit(view.Event{Kind: kind, Key: key, Device: members.Label(key)})
+		}
+	}
+	say(view.Barred)
+	r.afterSync(func() { say(view.Saved) })
 }
 
 // reportProven says "saved" of each restored bar whose order has come again.

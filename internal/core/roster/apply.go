@@ -22,7 +22,7 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 // Continue is Apply for the rest of an entry, whose earlier changes have made r.
 // A change of admins is measured from judges, the admins who sign that entry.
 func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, problems []error) {
-	d := draft{Roster: new(*r), authority: *r.Authority(), work: entryBudget}
+	d := draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
 	skipped := Cancelled(changes)
 	for d.change = range changes {
@@ -48,6 +48,7 @@ func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, p
 // its parent, and never writes into them.
 type draft struct {
 	*Roster
+	parent    *Roster
 	authority Authority
 	dirty     [Parts]bool
 	problems  []error

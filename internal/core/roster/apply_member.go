@@ -146,7 +146,7 @@ func (d *draft) remove(key wire.Key) error {
 }
 
 func (d *draft) bar(gone Removed) {
-	removedByKey.set(&d.removed, gone.Key, gone)
+	removedByKey.setIn(&d.removed, &d.parent.removed, gone.Key, gone)
 	d.dirty[gone.Key[0]%shards] = true
 }
 
@@ -169,10 +169,10 @@ func (d *draft) put(old *Member, next ...*Member) {
 			d.routers = slices.Concat(d.routers[:i], next, d.routers[i:])
 		}
 	}
-	byKey.set(&d.members, old.Key, next...)
-	byName.set(&d.names, old.Name, next...)
-	byAddr.set(&d.addrs, old.Addr, next...)
-	byTunnel.set(&d.tunnels, old.Tunnel, next...)
+	byKey.setIn(&d.members, &d.parent.members, old.Key, next...)
+	byName.setIn(&d.names, &d.parent.names, old.Name, next...)
+	byAddr.setIn(&d.addrs, &d.parent.addrs, old.Addr, next...)
+	byTunnel.setIn(&d.tunnels, &d.parent.tunnels, old.Tunnel, next...)
 	d.followPairs(old, next...)
 	d.dirty[SettingsPart+1+old.Key[0]%shards] = true
 }

@@ -51,6 +51,22 @@ func (x index[K, V]) set(t *table[V], key K, v ...V) {
 	*s = slices.Concat((*s)[:i], v, rest)
 }
 
+// setIn is set for a table that began as a copy of base. It copies a shard only the first time, and then changes it in place.
+func (x index[K, V]) setIn(t, base *table[V], key K, v ...V) {
+	shard := x.shard(key) % shards
+	s := &t[shard]
+	if shared := len(*s) == 0 || len(base[shard]) > 0 && &(*s)[0] == &base[shard][0]; shared {
+		x.set(t, key, v...)
+		return
+	}
+	i, found := slices.BinarySearchFunc(*s, key, x.compare)
+	end := i
+	if found {
+		end++
+	}
+	*s = slices.Replace(*s, i, end, v...)
+}
+
 // fill builds a table at once. It reports whether the keys were distinct.
 func (x index[K, V]) fill(t *table[V], values iter.Seq[V], key func(V) K) bool {
 	var sizes [shards]int
