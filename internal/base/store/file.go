@@ -40,6 +40,9 @@ func RemoveLeftovers(name string) {
 func publish(name string, data io.Reader, place func(temp, name string) error) error {
 	dir := filepath.Dir(name)
 	f, err := createPrivate(dir, tempPrefix(name))
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		failed.Path = name // the temporary name is new at each try, and means nothing to a reader
+	}
 	if err != nil {
 		return err
 	}

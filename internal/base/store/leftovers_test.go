@@ -24,3 +24,10 @@ func TestOnlyAFilesOwnLeftoversAreRemoved(t *testing.T) {
 		t.Errorf("it left %v", left)
 	}
 }
+
+func TestAWriteThatKeepsFailingKeepsItsWords(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "missing", "fence")
+	if first, second := WriteFile(name, nil), WriteFile(name, nil); first.Error() != second.Error() {
+		t.Errorf("a log cannot tell that %q repeats %q", second, first)
+	}
+}
