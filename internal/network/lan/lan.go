@@ -3,7 +3,6 @@
 package lan
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
@@ -50,6 +49,9 @@ const (
 // Large is the number of neighbours past which a device paces what would otherwise grow with its site.
 const Large = 100
 
+// reportGap is each neighbour's share of the time between two reports of a large site's changes.
+const reportGap = 3 * time.Millisecond
+
 const (
 	// greetings is how many times a newcomer asks everyone, unless enough reply.
 	greetings, enough = 3, 3
@@ -58,6 +60,7 @@ const (
 )
 
 type neighbour struct {
+	key    wire.Key
 	addr   netip.AddrPort
 	heard  time.Duration
 	run    uint64
@@ -70,13 +73,16 @@ type neighbour struct {
 type Site struct {
 	// Prefixes holds this machine's addresses, each with its subnet's length.
 	Prefixes []netip.Prefix
-	// Changed is set when Nearby changes, and BordersChanged when Borders does. Reported clears the first, and the caller the second.
+	// Changed is set when Nearby changes, and BordersChanged when Borders does. Reported clears them.
 	Changed, BordersChanged bool
 
 	self       wire.Key
 	log, run   uint64
 	rand       *rand.Rand
 	neighbours map[wire.Key]*neighbour
+	// sorted holds the neighbours in key order, and lans names all that any has been heard on.
+	sorted []*neighbour
+	lans   []string
 	// border says that this device is one, and said whether its last broadcast said so.
 	border, said bool
 	// greeted counts the beacons of this run that asked everyone.
@@ -122,17 +128,19 @@ func (s *Site) Near(key wire.Key) bool { return s.neighbours[key] != nil }
 // Size counts the neighbours.
 func (s *Site) Size() int { return len(s.neighbours) }
 
-// ReportAt is when a change of Nearby may next be passed on. Choosing links again takes time for each neighbour, and
+// ReportAt is when a change may next be passed on. Choosing links again takes time for each neighbour, and
 // a whole site may be arriving, so a large one gathers the changes. The work in a second is then the same at any size.
 func (s *Site) ReportAt() time.Duration {
 	if s.Size() <= Large {
 		return 0
 	}
-	return s.reported + time.Duration(s.Size())*time.Millisecond
+	return s.reported + time.Duration(s.Size())*reportGap
 }
 
 // Reported says that the change has been passed on.
-func (s *Site) Reported(now time.Duration) { s.Changed, s.reported = false, now }
+func (s *Site) Reported(now time.Duration) {
+	s.Changed, s.BordersChanged, s.reported = false, false, now
+}
 
 // Nearby lists, in order, the neighbours that are not barred. Anyone on the LAN can add to it.
 func (s *Site) Nearby(v *view.View) []wire.Key {
@@ -149,12 +157,11 @@ func (n *neighbour) claims(now time.Duration) bool {
 }
 
 func (s *Site) list(v *view.View, wanted func(*neighbour) bool) (keys []wire.Key) {
-	for key, n := range s.neighbours {
-		if wanted(n) && !v.IsBarred(key) {
-			keys = append(keys, key)
+	for _, n := range s.sorted {
+		if wanted(n) && !v.IsBarred(n.key) {
+			keys = append(keys, n.key)
 		}
 	}
-	slices.SortFunc(keys, wire.Key.Compare)
 	return keys
 }
 
@@ -247,12 +254,17 @@ func (s *Site) Saw(now time.Duration, v *view.View, key wire.Key, addr netip.Add
 		return
 	}
 	if !s.Near(key) {
-		s.Changed = true
+		i, _ := slices.BinarySearchFunc(s.sorted, key, func(n *neighbour, key wire.Key) int { return n.key.Compare(key) })
+		s.neighbours[key], s.Changed = &neighbour{key: key}, true
+		s.sorted = slices.Insert(s.sorted, i, s.neighbours[key])
 	}
-	n := cmp.Or(s.neighbours[key], &neighbour{})
-	n.addr, n.heard, s.neighbours[key] = addr, now, n
+	n := s.neighbours[key]
+	n.addr, n.heard = addr, now
 	if lan := s.lanOf(addr.Addr()); lan != "" && !slices.Contains(n.lans, lan) {
 		n.lans, s.Changed = append(n.lans, lan), true
+		if !slices.Contains(s.lans, lan) {
+			s.lans = append(s.lans, lan)
+		}
 	}
 }
 
@@ -266,6 +278,9 @@ func (s *Site) lanOf(ip netip.Addr) string {
 
 // LANs divides Nearby among the LANs, if there are neighbours on several.
 func (s *Site) LANs(v *view.View) (lans [][]wire.Key) {
+	if len(s.lans) < 2 {
+		return nil
+	}
 	on := map[string][]wire.Key{}
 	for _, key := range s.Nearby(v) {
 		for _, lan := range s.neighbours[key].lans {
@@ -282,17 +297,23 @@ func (s *Site) LANs(v *view.View) (lans [][]wire.Key) {
 }
 
 // Lose forgets a neighbour that does not answer.
-func (s *Site) Lose(key wire.Key) {
-	s.Changed = s.Changed || s.Near(key)
-	delete(s.neighbours, key)
+func (s *Site) Lose(key wire.Key) { s.forget(func(n *neighbour) bool { return n.key == key }) }
+
+func (s *Site) forget(gone func(*neighbour) bool) {
+	s.sorted = slices.DeleteFunc(s.sorted, func(n *neighbour) bool {
+		if gone(n) {
+			delete(s.neighbours, n.key)
+			s.Changed = true
+		}
+		return gone(n)
+	})
 }
 
 // Expire forgets the neighbours that have missed three beacons or more.
 func (s *Site) Expire(now time.Duration) {
-	before, silence := len(s.neighbours), 3*max(s.interval(), timing.BorderBeacon)
-	maps.DeleteFunc(s.neighbours, func(_ wire.Key, n *neighbour) bool { return now-n.heard > silence })
-	s.Changed = s.Changed || len(s.neighbours) < before
-	for _, n := range s.neighbours {
+	silence := 3 * max(s.interval(), timing.BorderBeacon)
+	s.forget(func(n *neighbour) bool { return now-n.heard > silence })
+	for _, n := range s.sorted {
 		if n.border && !n.claims(now) {
 			n.border, s.BordersChanged = false, true
 		}
@@ -300,4 +321,7 @@ func (s *Site) Expire(now time.Duration) {
 }
 
 // Leave forgets every neighbour, as the machine has moved.
-func (s *Site) Leave() { clear(s.neighbours) }
+func (s *Site) Leave() {
+	clear(s.neighbours)
+	s.sorted, s.lans = nil, nil
+}

@@ -86,10 +86,11 @@ func (n *Node) Flush() Effects {
 	if n.proved && len(n.early) > 0 {
 		n.wake(n.now)
 	}
-	if n.dir.Outranked() || n.site.BordersChanged {
+	report := (n.site.Changed || n.site.BordersChanged) && n.due(n.site.ReportAt())
+	if n.dir.Outranked() || report && n.site.BordersChanged {
 		n.review(timing.Settle)
 	}
-	if n.site.Changed && n.due(n.site.ReportAt()) {
+	if report {
 		n.out.Changed = true
 		n.site.Reported(n.now)
 	}
@@ -98,8 +99,7 @@ func (n *Node) Flush() Effects {
 	}
 	n.keepToBudgets()
 	out := n.out
-	out.Changed = out.Changed || n.site.BordersChanged
-	n.out, n.changed, n.site.BordersChanged = Effects{}, nil, false
+	n.out, n.changed = Effects{}, nil
 	return out
 }
 

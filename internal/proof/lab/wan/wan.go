@@ -106,12 +106,13 @@ type Host struct {
 type Traffic struct{ In, Out uint64 }
 
 // Loopback returns n real addresses on Linux's loopback network, in a range picked at
-// random so that labs can run side by side.
+// random so that labs can run side by side. The ports differ, since for a datagram to a daemon
+// that is down, Linux looks at every socket that has its port.
 func Loopback(n int) []netip.AddrPort {
 	block, port := byte(1+rand.N(254)), uint16(10_000+rand.N(20_000))
 	addrs := make([]netip.AddrPort, n)
 	for i := range addrs {
-		addrs[i] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block, byte((i + 1) >> 8), byte(i + 1)}), port)
+		addrs[i] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block, byte((i + 1) >> 8), byte(i + 1)}), port+uint16(i%2000))
 	}
 	return addrs
 }
