@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"qmesh/internal/network/lan"
 	"qmesh/internal/network/timing"
 )
 
@@ -37,6 +38,9 @@ func (n *Node) countCrowd() {
 			n.crowd++
 		}
 	}
+	if n.crowd < leastCrowd {
+		n.crowd = 0
+	}
 }
 
 // tellCrowd follows a question about a tunnel. Release 58bc3ff drops the whole probe, so it holds nothing else.
@@ -44,7 +48,7 @@ func (n *Node) tellCrowd(p *peer) {
 	// One that asks again within its turn has not heard.
 	unheard := n.now-p.questionedAt < turnAmong(n.crowd)/2 && n.now-p.toldCrowd > timing.Idle
 	p.questionedAt = n.now
-	if due := unheard || n.now-p.toldCrowd > retellCrowd; due && n.crowd >= leastCrowd && n.onLAN(p.path) {
+	if due := unheard || n.now-p.toldCrowd > retellCrowd; due && n.crowd > 0 && n.onLAN(p.path) {
 		p.toldCrowd = n.now
 		n.sendProbe(p, p.path, probe{Crowd: uint16(min(n.crowd, 1<<15))})
 	}
@@ -55,12 +59,17 @@ func (n *Node) takeCrowd(p *peer, size uint16) {
 	n.touch(p)
 }
 
-// crowdAt returns how many share p with this device. A path beyond the LAN fails too often to be left unchecked.
+// crowdAt returns the size of the crowd at either end of the tunnel to p. A path beyond the LAN fails too often to be left unchecked.
 func (n *Node) crowdAt(p *peer) int {
-	if n.now-p.crowdAt > 2*retellCrowd || !n.onLAN(p.path) {
+	switch {
+	case !n.site.Near(p.key), p.path != path{} && !n.onLAN(p.path):
 		return 0
+	case n.now-p.crowdAt < 2*retellCrowd:
+		return max(p.crowd, n.crowd)
+	case n.site.Size() > lan.Large && n.view.IsVoucher(p.key): // it may be too busy to say
+		return n.site.Size()
 	}
-	return p.crowd
+	return n.crowd
 }
 
 // turnAmong is the time between one device's questions. WireGuard's keepalive comes before the longest has passed.

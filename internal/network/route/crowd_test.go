@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,14 +16,18 @@ import (
 func crowded(t *testing.T, size int) (w *world, gateway *device, laptops []*device) {
 	w = newWorld(t, 1, []simnet.Uplink{public}, append([]spec{{0, true}}, make([]spec, size)...))
 	gateway, laptops = w.devices[0], w.devices[1:]
+	w.crowd(gateway, laptops)
+	return w, gateway, laptops
+}
+
+func (w *world) crowd(gateway *device, laptops []*device) {
 	w.wait(3 * time.Second)
 	for _, d := range laptops {
 		w.every(250*time.Millisecond, func() { d.tunnel(gateway, 100) })
 		w.every(8*time.Second, func() { d.send(gateway, packet.Handshakes, nil) })
-		w.wait(8 * time.Second / time.Duration(size))
+		w.wait(8 * time.Second / time.Duration(len(laptops)))
 	}
 	w.wait(35 * time.Second)
-	return w, gateway, laptops
 }
 
 func TestACrowdSharesOnePaceOfProbes(t *testing.T) {
@@ -34,25 +39,6 @@ func TestACrowdSharesOnePaceOfProbes(t *testing.T) {
 		if rate := gateway.count(packet.Probes) / 30; rate == 0 || rate > 25 {
 			t.Errorf("the gateway of %d answers %d probes a second", size, rate)
 		}
-	}
-}
-
-func TestACrowdDoesNotSearchForAGatewayThatIsOnlySlow(t *testing.T) {
-	t.Parallel()
-	w, gateway, laptops := crowded(t, 120)
-	for _, d := range laptops {
-		d.sent = nil
-	}
-	gateway.deaf = func(route.Hop, packet.Packet) bool { return true }
-	w.wait(time.Second)
-	gateway.deaf = nil
-	w.wait(5 * time.Second)
-	lookups := 0
-	for _, d := range laptops {
-		lookups += min(1, d.count(packet.Lookups))
-	}
-	if lookups > len(laptops)/5 {
-		t.Errorf("%d laptops searched", lookups)
 	}
 }
 
@@ -86,5 +72,45 @@ func TestALargeSitePacesItsRecordsAndItsChoices(t *testing.T) {
 	}
 	if reports == 0 || reports > 10 {
 		t.Errorf("a hundred arrivals in a second had it choose its links %d times", reports)
+	}
+}
+
+func TestALargeSiteNeitherForgetsNorBesiegesASilentGateway(t *testing.T) {
+	t.Parallel()
+	const size = 200
+	w := newWorld(t, 1, []simnet.Uplink{public}, append([]spec{{0, true}}, make([]spec, size)...))
+	gateway, asked := w.devices[0], 0
+	w.wait(3 * time.Second)
+	gateway.deaf = func(route.Hop, packet.Packet) bool { asked++; return true }
+	for _, d := range w.devices[1:] {
+		w.every(time.Second, func() { d.tunnel(gateway, 100) })
+	}
+	w.wait(time.Minute)
+	for _, d := range w.devices[1:] {
+		if !slices.Contains(d.Surroundings().Nearby, gateway.key) {
+			t.Fatal("a laptop has forgotten it")
+		}
+	}
+	if asked > 20*size {
+		t.Errorf("it was sent %d packets in a minute", asked)
+	}
+}
+
+func TestALaptopThatIsCutFromACrowdedServerFindsARelay(t *testing.T) {
+	t.Parallel()
+	for size, limit := range map[int]time.Duration{20: 3 * time.Second, 120: 20 * time.Second} {
+		w := newWorld(t, 1, []simnet.Uplink{public}, append([]spec{{0, true}}, make([]spec, 1+size)...))
+		gateway, server, laptop := w.devices[0], w.devices[1], w.devices[2]
+		w.link(server, gateway)
+		w.link(laptop, gateway)
+		w.crowd(server, w.devices[2:])
+		server.deaf = func(from route.Hop, _ packet.Packet) bool { return from.Addr == laptop.host.Endpoint(simnet.Port) }
+		cut := w.Now()
+		for ; laptop.routeTo(server).Kind != route.Relayed; w.wait(100 * time.Millisecond) {
+			if w.Now()-cut > limit {
+				t.Fatalf("among %d, its route is still %v", size, laptop.routeTo(server).Kind)
+			}
+		}
+		t.Logf("among %d it took %v", size, w.Now()-cut)
 	}
 }

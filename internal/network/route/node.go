@@ -52,7 +52,7 @@ type Node struct {
 	self   self
 	limits limits
 	moves  int
-	// crowd counts the neighbours that have a tunnel to this device.
+	// crowd counts the neighbours that have a tunnel to this device, and is 0 if they are few.
 	crowd int
 
 	started, deadline, ticked, choresAt, swept time.Duration

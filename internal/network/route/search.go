@@ -182,14 +182,19 @@ func (n *Node) round(p *peer) {
 	if s.rounds == 0 && n.flows(p) {
 		s.next = n.now + n.patience(p)
 	}
+	crowd := n.crowdAt(p)
+	if s.rounds >= freeRounds {
+		s.next = max(s.next, n.now+turnAmong(crowd))
+	}
 	n.wake(s.next)
 	if s.rounds >= freeRounds && !n.limits.rounds.AllowN(n.clock(), 1) {
 		return
 	}
 	s.rounds++
 	if s.rounds == lostRounds {
-		p.lost = true
-		n.site.Lose(p.key)
+		if p.lost = true; crowd == 0 { // a whole site that forgot its gateway would all call for it
+			n.site.Lose(p.key)
+		}
 	}
 	n.touch(p)
 	n.ping(p, p.path, probe{Opening: true})
@@ -208,7 +213,7 @@ func (n *Node) round(p *peer) {
 	if s.rounds > 1 || !n.dir.Located(p.key) {
 		n.lookUp(p)
 	}
-	if s.rounds > 1 {
+	if s.rounds > 1 && (crowd == 0 || n.cfg.Rand.IntN(crowd) == 0) {
 		n.broadcast(n.site.Call(n.now, p.key))
 	}
 }

@@ -102,11 +102,12 @@ func (p *Peer) initiate(now time.Duration, limit int32) {
 	p.post(a.sent)
 }
 
-// retransmit repeats an initiation to a daemon, unless the last copy may still be in a queue. Repeats back off, unless packets keep coming.
+// retransmit repeats an initiation to a daemon, unless the last copy may still be in a queue. Repeats back off, unless packets keep coming for a peer that has no crowd.
 func (p *Peer) retransmit(now time.Duration) {
 	a := p.initiating
 	a.repeatAt = now + laterRepeat
-	if quiet := now - max(a.began, p.used.get()); now-a.sent.Sent >= max(quiet/2, p.table.spacing()) {
+	crowded := min(3*(a.sent.Sent-a.began), p.table.cfg.Mux.Turn(p.key))
+	if quiet := now - max(a.began, p.used.get()); now-a.sent.Sent >= max(quiet/2, p.table.spacing(), crowded) {
 		a.sent.Sent = now
 		p.post(a.sent)
 	}
