@@ -49,7 +49,7 @@ const (
 // Large is the number of neighbours past which a device paces what would otherwise grow with its site.
 const Large = 100
 
-// reportGap is each neighbour's share of the time between two reports of a large site's changes.
+// reportGap is what each further neighbour adds to the time between two reports of changes.
 const reportGap = 3 * time.Millisecond
 
 const (
@@ -131,10 +131,7 @@ func (s *Site) Size() int { return len(s.neighbours) }
 // ReportAt is when a change may next be passed on. Choosing links again takes time for each neighbour, and
 // a whole site may be arriving, so a large one gathers the changes. The work in a second is then the same at any size.
 func (s *Site) ReportAt() time.Duration {
-	if s.Size() <= Large {
-		return 0
-	}
-	return s.reported + time.Duration(s.Size())*reportGap
+	return s.reported + time.Duration(max(0, s.Size()-Large))*reportGap
 }
 
 // Reported says that the change has been passed on.

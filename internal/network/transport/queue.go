@@ -2,8 +2,10 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/batch"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 )
@@ -22,6 +24,8 @@ type queue struct {
 	ready   chan struct{}
 	mu      sync.Mutex
 	waiting fairQueue[arrival]
+	// overloaded is set while its backlog stands.
+	overloaded atomic.Bool
 }
 
 // An arrival is a run that lies in buf, which its reader frees.
@@ -75,13 +79,16 @@ func (q *queue) put(sender packet.ID, run packet.Run, room int) bool {
 
 // drain gives each run to a worker, until done.
 func (q *queue) drain(done <-chan struct{}, each func(*worker, packet.Run)) {
-	for w := new(worker); ; {
+	for w, yield := new(worker), batch.Yielder(); ; {
 		select {
 		case <-q.ready:
 			if a, ok := q.take(); ok {
 				each(w, a.Run)
 				w.finish()
 				freeBuffer(a.buf)
+			}
+			if q.overloaded.Load() {
+				yield()
 			}
 		case <-done:
 			return
@@ -95,6 +102,9 @@ func (q *queue) take() (a arrival, ok bool) {
 	defer q.mu.Unlock()
 	if a, ok = q.waiting.pop(); q.waiting.cost > 0 {
 		signal(q.ready)
+	}
+	if stands := q.waiting.patience > 0 && q.waiting.backlog.Stands(); stands != q.overloaded.Load() {
+		q.overloaded.Store(stands)
 	}
 	return a, ok
 }
