@@ -201,7 +201,8 @@ func (s *sitting) publish(ctx context.Context, item signer.Item) error {
 
 // decideAndName is decide, and then prints the ids that the other admins are to approve.
 func (s *sitting) decideAndName(ctx context.Context, d decision) error {
-	if err := s.decide(ctx, d); err != nil {
+	err := s.decide(ctx, d)
+	if err != nil && !errors.Is(err, api.ErrUnsaved) {
 		return err
 	}
 	for _, item := range d.approve {
@@ -209,7 +210,7 @@ func (s *sitting) decideAndName(ctx context.Context, d decision) error {
 			s.printf("%s", id)
 		}
 	}
-	return nil
+	return err
 }
 
 // decide shows what will be signed, asks, signs, and says where things stand.
@@ -244,6 +245,9 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
 		return !soon || len(barred) > 0, err
 	})
+	if errors.Is(err, api.ErrUnsaved) {
+		s.tellUnsaved(d)
+	}
 	if err != nil {
 		return err
 	}
@@ -307,6 +311,9 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	}
 	if errors.Is(err, wire.ErrMalformed) { // this key has seen the switch to a format that the daemon cannot read
 		return result, outcome, withNext(err, "the signatures are kept; upgrade this device's daemon, and run this again")
+	}
+	if errors.Is(err, api.ErrUnsaved) {
+		return result, outcome, withNext(err, "see 'qmesh pending' at another device, and if that lacks your signature, run this again there")
 	}
 	return result, outcome, withNext(err, "the signatures are kept, and the next 'qmesh approve' sends them again")
 }

@@ -133,17 +133,16 @@ func TestAnApprovalArrivesThoughAChangeOfAdminsOvertakesIt(t *testing.T) {
 	t.Error("the device does not hold the approval")
 }
 
-// A lossyService refuses the first signatures that it is given, as one whose log has moved on does.
+// A lossyService refuses the first signatures that it is given.
 type lossyService struct {
 	ledgerService
-	refuse func()
+	refuse func() error
 }
 
 func (l *lossyService) Import(ctx context.Context, data []byte) (api.Outcome, error) {
 	if refuse := l.refuse; refuse != nil {
 		l.refuse = nil
-		refuse()
-		return api.Outcome{}, chain.ErrMissing
+		return api.Outcome{}, refuse()
 	}
 	return l.ledgerService.Import(ctx, data)
 }
@@ -154,7 +153,10 @@ func TestAnApprovalThatNoRoundPublishesFails(t *testing.T) {
 	old, name := org.Ledger(), chaintest.AdminName(0)
 	org.Fill(2, 0)
 	device, keyFile := &lossyService{ledgerService: ledgerService{Ledger: org.Ledger()}}, filepath.Join(t.TempDir(), name)
-	device.refuse = func() { device.Ledger = old }
+	device.refuse = func() error {
+		device.Ledger = old
+		return chain.ErrMissing
+	}
 	if err := adminkey.Write(keyFile, name, chaintest.Key(1, name)); err != nil {
 		t.Fatal(err)
 	}
@@ -168,5 +170,23 @@ func TestAnApprovalThatNoRoundPublishesFails(t *testing.T) {
 	}
 	if _, _, err := s.signInTime(t.Context(), decision{approve: []signer.Item{item}}, signer.Options{}); !errors.Is(err, chain.ErrMissing) || len(old.Nodes()) > 0 {
 		t.Errorf("the device holds %d entries, and the command says: %v", len(old.Nodes()), err)
+	}
+}
+
+func TestARemovalAtAFullDeviceIsNamedBeforeTheCommandFails(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	name, thief := chaintest.AdminName(0), []wire.Key{org.Key("clinic-1-device-1")}
+	device, keyFile := &lossyService{ledgerService{Ledger: org.Ledger()}, func() error { return api.ErrUnsaved }}, filepath.Join(t.TempDir(), name)
+	if err := adminkey.Write(keyFile, name, chaintest.Key(1, name)); err != nil {
+		t.Fatal(err)
+	}
+	var stdout, stderr strings.Builder
+	s, err := newApp(Env{Stdin: strings.NewReader("y\n"), Stdout: &stdout, Stderr: &stderr}).sit(t.Context(), device, keyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err, id := s.propose(t.Context(), signer.Proposal{Change: roster.Change{Remove: thief}}), signer.ID(&roster.Change{Remove: thief}).Short()
+	if !errors.Is(err, api.ErrUnsaved) || stdout.String() != id+"\n" || !strings.Contains(stderr.String(), "order incomplete, signed by 1 of 2") {
+		t.Errorf("it prints %q and %q, and ends with: %v", &stdout, &stderr, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -32,6 +33,21 @@ func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure e
 	}
 	return withNext(fmt.Errorf("your signature on the removal was sent and counts, but no vote was, because %w", failure),
 		"see 'qmesh pending'; %s, and run 'qmesh approve' to log the removal", mend)
+}
+
+// tellUnsaved counts the signatures that a device has taken and its disk has not. It calls nothing saved.
+func (s *sitting) tellUnsaved(d decision) {
+	for _, item := range s.view.Survey().Waiting {
+		switch o := item.Order; {
+		case !slices.ContainsFunc(d.approve, func(asked signer.Item) bool { return asked.Hash() == item.Hash() }):
+		case o != nil && o.Complete:
+			s.notef("%s: order complete. This device obeys the order, and passes it on.", item.ID)
+		case o != nil:
+			s.notef("%s: order incomplete, signed by %d of %d.", item.ID, len(o.Signed), o.Needs)
+		default:
+			s.notef("%s: signed by %d of %d.", item.ID, len(item.Signed), item.Needs)
+		}
+	}
 }
 
 // unsavedChanges returns the ids of what waits only for the device's disk, and so is in no ledger that it gives out.
