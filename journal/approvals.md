@@ -25,6 +25,18 @@ approval. Landing Y alone may overtake X.
 A won. The order of saved changes is a promise, and so are five commands. What is left of the wait is a decision: any
 quorum can approve or reject X, and the tool asks for that.
 
+### A removal is no exception
+
+Admins 1 to 5 remove a laptop at a dark clinic, which saves that entry. Admin 1 then proposes an admin's replacement at head office, and 6 to 9 approve it.
+Head office sees one vote on the removal. It would see the same bytes if 2 to 5 had never signed. So any rule that lands the replacement on those five approvals
+also lands it when the removal is saved, and logs the removal late. The replacement therefore waits until the five approve or reject the removal.
+
+| way round, on paper | why not |
+|---|---|
+| Let a change of admins pass an undecided removal, which is in force anyway | It is option C for one kind of change. The access is the same, but the log is reordered |
+| Log a line that keeps the removal's place | The line does nothing, and the real one still comes late |
+| Vote for no removal until it is decided | It is option B: logging each removal would take nine commands |
+
 ## Holding approvals
 
 | question | choice | why |

@@ -17,3 +17,4 @@ or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouch
 | Let `--vouchers-destroyed` follow the thaw, which carries all of the other entry's changes | The lost vouchers may have sealed the other entry just before the freeze. A device that accepted it would be on a fork, though nobody lied |
 | Ask the surviving vouchers whether they committed | Ruling out a seal takes more than V−Q of them. Only a set of two leaves that many, and it would need a new, durable promise never to commit |
 | Draft the thaw on the saved entry | It frees no mesh that is stuck. And the thaw would not list a rival in that entry's slot, whose change is lost once the double-signer is retired |
+| The same, and have the thaw list every entry above the lock | The best that is left, and not built. A rival that was saved first would land behind the saved entry. And a saved change of admins must be accepted before any child is signed (A5), which a freeze forbids, so there the thaw stays a rival |
