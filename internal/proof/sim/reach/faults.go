@@ -17,7 +17,7 @@ func FaultKinds() (kinds []string) {
 	for _, f := range faults {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, ThinHubs)
+	return append(kinds, ThinHubs, BestHubsDie, TopTierDies)
 }
 
 // ThinHubs is a fault that no seed draws.

@@ -31,8 +31,12 @@ func (w *world) reckonFlows() {
 		longest, lasting := s.flow.longest, w.net.Now()-s.flow.answered
 		if s.flow.possible && (longest > 0 || lasting > flowLimit) {
 			longest = max(longest, lasting)
-			w.Flows.add(longest, longest <= flowLimit)
-			if longest > flowLimit/2 {
+			flows, target := &w.Flows, 2*time.Second
+			if s.bySatellite() || s.peer.bySatellite() {
+				flows, target = &w.SatelliteFlows, 3*time.Second
+			}
+			flows.add(longest, longest <= flowLimit)
+			if longest > target+carryEvery {
 				w.trace("the flow from %s to %s was silent for %v", s, s.peer, longest.Round(ms))
 			}
 		}

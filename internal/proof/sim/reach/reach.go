@@ -95,8 +95,8 @@ type Result struct {
 	Faults map[string]int
 	// Waits holds how long orders took.
 	Waits [kinds][2]Waits
-	// Flows holds the longest silence of each flow of tunnel packets, from one change to the next.
-	Flows Waits
+	// Flows holds the longest silence of each flow of tunnel packets, from one change to the next. SatelliteFlows holds those with an end on such a link.
+	Flows, SatelliteFlows Waits
 	// Recoveries holds how long it took, after the start and each calm, until all had a lease and every entry.
 	Recoveries Waits
 	// Calms counts the times that the traffic was checked after a fault.
@@ -144,6 +144,10 @@ func Run(seed uint64, o Options) (r Result) {
 		w.storm()
 	case ThinHubs:
 		w.thinHubs()
+	case BestHubsDie:
+		w.atPeak(w.bestHubs)
+	case TopTierDies:
+		w.atPeak(w.topTier)
 	default:
 		w.strikeOnce()
 	}

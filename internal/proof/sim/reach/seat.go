@@ -116,6 +116,8 @@ func (s *Seat) busy() bool { return s.carried > 0 && s.Net.Now()-s.carried <= 2*
 
 func (s *Seat) tethered() bool { return s.Host.Way() != s.Host.Site() }
 
+func (s *Seat) bySatellite() bool { return s.Host.Way().Uplink().Delay == satellite.Delay }
+
 func (s *Seat) running() bool { return s.Host.Running() }
 
 func (s *Seat) resume() { s.Host.Resume() }
@@ -131,6 +133,9 @@ func (s *Seat) start() {
 }
 
 func (s *Seat) carry() {
+	if s.peer == nil {
+		return
+	}
 	if s.Host.Running() {
 		s.device.Carry(s.peer)
 	}

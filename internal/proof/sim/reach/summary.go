@@ -54,12 +54,12 @@ func (w Waits) write(table io.Writer, route, device string) {
 
 // A Summary adds up the results of many seeds.
 type Summary struct {
-	Runs              map[Size]int
-	Faults            map[string]int
-	Waits             [kinds][2]Waits
-	Flows, Recoveries Waits
-	Calms             int
-	Costs             [classes]Costs
+	Runs                              map[Size]int
+	Faults                            map[string]int
+	Waits                             [kinds][2]Waits
+	Flows, SatelliteFlows, Recoveries Waits
+	Calms                             int
+	Costs                             [classes]Costs
 	// Failed lists the seeds that missed any check, and Missed counts them by check.
 	Failed []uint64
 	Missed map[Check]int
@@ -68,7 +68,7 @@ type Summary struct {
 // Summary returns that of this run alone.
 func (r Result) Summary() Summary {
 	s := Summary{
-		Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits, Flows: r.Flows,
+		Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits, Flows: r.Flows, SatelliteFlows: r.SatelliteFlows,
 		Recoveries: r.Recoveries, Calms: r.Calms, Costs: r.Costs, Missed: map[Check]int{},
 	}
 	for check := range r.Misses {
@@ -100,6 +100,7 @@ func (s *Summary) Merge(o Summary) {
 		s.Costs[class].merge(o.Costs[class])
 	}
 	s.Flows.merge(o.Flows)
+	s.SatelliteFlows.merge(o.SatelliteFlows)
 	s.Recoveries.merge(o.Recoveries)
 	s.Calms += o.Calms
 	s.Failed = append(s.Failed, o.Failed...)
@@ -157,6 +158,7 @@ func (s Summary) String() string {
 		}
 	}
 	s.Flows.write(table, "tunnels", "")
+	s.SatelliteFlows.write(table, "tunnels", "satellite")
 	s.Recoveries.write(table, "recoveries", "")
 	writeCosts(table, s.Costs)
 	_ = table.Flush() // a strings.Builder never fails
