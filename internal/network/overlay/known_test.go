@@ -11,12 +11,12 @@ import (
 func TestKnownIssueOneDevicesWayToOneHubIsFoundLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		hubs, sites, devices int
-		// hubCutOff has the hub's site cut off, and not the device's.
+		// hubCutOff has the hub's site cut off, and not the device's. Two more hubs are then dead.
 		hubCutOff, onlyTCP bool
 	}{
 		"by TCP alone from a large site": {hubs: 14, sites: 1, devices: 70, onlyTCP: true},
 		"from too many pairs":            {hubs: 30, sites: 1, devices: 70},
-		"to a hub of a very large mesh":  {hubs: 6, sites: 20, devices: 70, hubCutOff: true},
+		"to one of several silent hubs":  {hubs: 14, sites: 1, devices: 70, hubCutOff: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -25,6 +25,7 @@ func TestKnownIssueOneDevicesWayToOneHubIsFoundLate(t *testing.T) {
 			hub := w.sites[0][0]
 			if c.hubCutOff {
 				cut, late = 0, hub
+				w.sites[2][0].off, w.sites[3][0].off = true, true
 			}
 			// The way opens just after the laptop has tried it by UDP, which is the worst moment.
 			tried, opened := false, false

@@ -429,16 +429,44 @@ func TestAHubThatOnlyOneLaptopCanReachHears(t *testing.T) {
 	w.wantBarred(w.sites[3][1].sign(), Promise)
 }
 
-func TestALargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
+// largeMesh runs 6 hubs and 4 sites of 70, of a mesh with so many members.
+func largeMesh(t *testing.T, members int) *world {
 	t.Parallel()
-	w := settled(t, 6, slices.Repeat([]int{70}, 16)...)
+	w := newWorld(t, 1, 1, 1, 1, 1, 1, 70, 70, 70, 70, members-286)
+	w.devices, w.sites = w.devices[:286], w.sites[:10]
+	w.startAll(func(d *device) Surroundings { return w.around(d, firstN(6)) })
+	return w
+}
+
+func TestAVeryLargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
+	const members, while = 20_000, 2 * time.Minute
+	w := largeMesh(t, members)
 	hub := w.sites[3][0]
 	hub.off = true
-	const while = 2 * time.Minute
-	ordinary := func(from, to *device, _ Send) bool { return to == hub && from.site != 3 && !from.border }
-	if n, most := w.count(while, ordinary), int(while/timing.MemberLook); n < most/2 || n > most {
-		t.Errorf("it was asked %d times, want up to %d", n, most)
+	ordinary := func(from, to *device, _ Send) bool { return to == hub && !from.border }
+	if n, most := w.count(while, ordinary)*members/len(w.devices), int(while/timing.MemberLook); n < most/2 || n > most {
+		t.Errorf("all the members would ask it %d times, want up to %d", n, most)
 	}
+}
+
+// The way opens just after the laptop has tried it, which is the worst moment.
+func TestAHubThatOnlyOneLaptopOfTenThousandCanReachHears(t *testing.T) {
+	w := largeMesh(t, 10_000)
+	hub, laptop, tried, opened := w.sites[0][0], w.plain(6), false, false
+	w.drops = func(from, to *device, _ Send) bool {
+		if from == laptop && to == hub {
+			opened, tried = tried, true
+		}
+		through := opened && (from == laptop || to == laptop)
+		return (from == hub || to == hub) && !through
+	}
+	order := w.sites[1][0].sign()
+	for end := w.Now() + Promise; !tried; w.pass(rtt) {
+		if w.Now() > end {
+			t.Fatal("the laptop has not tried")
+		}
+	}
+	w.wantBarred(order, Promise, hub)
 }
 
 func TestOneBorderThatSaysAllIsWellDoesNotKeepItsSiteFromLooking(t *testing.T) {

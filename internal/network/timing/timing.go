@@ -56,8 +56,9 @@ const (
 	// They make one try between them by TCP in CrowdDial. If their NAT has no room for all, they make one by UDP
 	// in CrowdLook, but none waits longer than LongestLook between its tries.
 	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
-	// The other devices of the sites that are not lost try a silent hub once in MemberLook between them. Its uplink may be what is short.
-	MemberLook = 30 * time.Millisecond
+	// The other devices of the sites that are not lost try a silent hub once in MemberLook between them, which gets round 10,000 in 20 s.
+	// Their first tries are spread over FirstLook for each, up to half a round, in case it is soon back.
+	MemberLook, FirstLook = 2 * time.Millisecond, 30 * time.Millisecond
 	// With no hub at all the uplink is free. A device then makes a try in OfflineLook, and a gateway in GatewayLook.
 	OfflineLook, GatewayLook = time.Second, 300 * time.Millisecond
 	// Tries are at most LookGap apart, and close enough to get round all the hubs in FirstPass.
