@@ -37,7 +37,7 @@ func (n *Node) tellLinks() {
 		Sources:   slices.Concat(answering(standby), keysOf(n.sources, (*peer).answering), answering(guest)),
 		Followers: keysOf(n.peers, n.follows),
 		Silent:    keysOf(n.peers, n.missed),
-		Border:    n.border || len(n.far) > 0,
+		Border:    n.border || slices.ContainsFunc(n.far, (*peer).linked),
 		Budgets:   n.budgets(),
 	}}
 	if !reflect.DeepEqual(l, n.told) {

@@ -207,8 +207,12 @@ func (n *Node) tend(p *peer) {
 }
 
 // steadyAfter is how long a choice must stand before it is worth a handshake. Checks carry orders meanwhile.
-// Whatever depends on a device's rank on its LAN changes as its neighbours start.
+// Whatever depends on a device's rank on its LAN changes as its neighbours start. When an uplink returns, every device that was
+// looking finds the hubs at once, and it takes a few seconds to hear that the borders have too.
 func (n *Node) steadyAfter(p *peer) time.Duration {
+	if n.alarm == enlisted && !n.near(p.key) {
+		return timing.Rejoin
+	}
 	byRank := !n.voucher && n.neighbours > 0 && !slices.Contains(n.gateways, p.key)
 	if p.role == guest || p.best && !byRank {
 		return 0

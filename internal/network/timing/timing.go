@@ -71,6 +71,8 @@ const (
 	Rechoose = 50 * time.Millisecond
 	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady.
 	Meet, Steady = 300 * time.Millisecond, 1500 * time.Millisecond
+	// Rejoin is how long a lost site may take to learn that its borders have hubs again.
+	Rejoin = 4 * time.Second
 	// A dial fails after Handshake. A link ends after HangUp without an answer, since QUIC might wait as long again.
 	Handshake, HangUp = 10 * time.Second, 10 * time.Second
 	// A peer that is not wanted is remembered for Forget. One that the user named is kept for Linger.
