@@ -205,10 +205,14 @@ func (n *Node) mayChallenge(p *peer) bool { return n.now-p.challengedAt >= timin
 
 // hear notes a packet from p. pkt is nil if it is only passing through.
 func (n *Node) hear(p *peer, pkt *packet.Packet) {
-	p.heard, p.unanswered = n.now, 0
+	p.heard = n.now
 	if d := n.findDial(p.path.Hop); d != nil {
 		d.heard = n.now
 	}
+	if control := pkt != nil && !forTunnel(pkt); control && p.path.relayed() {
+		return // an answer comes back the way that its question went, while the peer's tunnel may use a dead relay
+	}
+	p.unanswered = 0
 	if p.search != nil && p.search.rounds == 0 && p.path != (path{}) && !p.lost {
 		p.search, p.held = nil, nil
 	}

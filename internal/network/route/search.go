@@ -133,7 +133,7 @@ func (n *Node) checkIfDue(p *peer, stale bool) {
 		n.seek(p, 0)
 	case eager && p.oneWay && p.unanswered > 0: // no reply is on its way
 		n.seek(p, 0)
-	case eager && p.unanswered >= doubtAfter:
+	case eager && p.unanswered > 1:
 		n.seek(p, n.patience(p))
 	case stale || p.unanswered >= doubtAfter:
 		n.seek(p, n.timeout(p))

@@ -109,3 +109,26 @@ func TestAFlowThatHasEndedCostsNoProbes(t *testing.T) {
 		}
 	})
 }
+
+// Its peer's tunnel may have lost its way back, which only a probe can mend.
+func TestChecksDoNotStandInForAFlowsReplies(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, hard, hard}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+		a, b := w.devices[1], w.devices[2]
+		w.link(a, w.devices[0])
+		w.link(b, w.devices[0])
+		for range 140 { // until tries for a direct path are rare
+			a.tunnel(b, 100)
+			b.tunnel(a, 100)
+			w.wait(time.Second / 2)
+		}
+		a.sent = nil
+		for range 2 {
+			a.tunnel(b, 100)
+			b.send(a, packet.Urgent, []byte("check"))
+			w.wait(time.Second / 2)
+		}
+		if a.count(packet.Probes) == 0 {
+			t.Error("it did not doubt its path")
+		}
+	})
+}

@@ -121,3 +121,11 @@ func TestRemovalsCrossHubsWhoseUplinksAreThin(t *testing.T) {
 		})
 	}
 }
+
+func TestFlowsOutliveTheBestHubsAtPeak(t *testing.T) {
+	t.Parallel()
+	s := passes(t, 3, Options{Size: Small, Fault: BestHubsDie, Lease: 48 * time.Hour}, CutOff, Leased, Sealed, NoCrash)
+	if s.Flows.Count == 0 || s.Flows.Late > 0 {
+		t.Error(s)
+	}
+}
