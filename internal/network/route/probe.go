@@ -184,4 +184,7 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	case r.direct():
 		n.reachedOutside(p, pr.Seen)
 	}
+	if r.Stream != 0 && was.Stream == 0 {
+		n.movedToTCP(p)
+	}
 }

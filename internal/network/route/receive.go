@@ -241,6 +241,9 @@ func (n *Node) receiveBeacon(body []byte, from path) {
 	}
 	n.wake(n.site.Deadline())
 	if b.Ask == lan.UplinkBack {
+		if !n.hasNewWay() {
+			n.self.newWay, n.self.newWayAt = b.Key, n.now
+		}
 		n.recheck()
 	}
 	// A peer that is in use, and is now on the LAN, should leave the uplink at once.

@@ -41,7 +41,7 @@ func (n *Node) pass(pkt packet.Packet, from *peer, turn int) {
 			fit := next != nil && next != from && len(pkt.Relays) <= packet.MaxRelays
 			return fit && n.doubts(next) == doubted && n.hand(next, pkt)
 		}
-		if known && give(key, inner) {
+		if n.prefersNewWay(key) && give(n.self.newWay, pkt) || known && give(key, inner) {
 			return
 		}
 		for _, steps := range n.stepsTo(key) {
@@ -53,6 +53,14 @@ func (n *Node) pass(pkt packet.Packet, from *peer, turn int) {
 		}
 	}
 	n.drop(ErrNoRoute)
+}
+
+// prefersNewWay reports whether a packet for a key should go by the hub that this device has just reached by TCP.
+func (n *Node) prefersNewWay(key wire.Key) bool {
+	if !n.hasNewWay() || n.isHub() || n.site.Near(n.self.newWay) {
+		return false
+	}
+	return key != n.self.newWay && n.view.IsVoucher(key) && !n.site.Near(key)
 }
 
 // stepsTo lists the devices that are nearer to a key than this one, in groups of equals, the best first.

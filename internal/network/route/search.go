@@ -97,10 +97,7 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	}
 	n.leaveBarred(p)
 	silence, message := n.now-p.heard, pkt.Type == packet.Message
-	// A flow that gets no replies is checked less often the more peers either end has.
-	ownPace := min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
-	trusted := p.oneWay && silence < max(ownPace, turnAmong(n.crowdAt(p)))
-	if !pkt.Keepalive() && !trusted {
+	if !pkt.Keepalive() && !n.trusts(p) {
 		p.unanswered++
 	}
 	stale := silence > timing.Idle && !pkt.Keepalive()
@@ -126,12 +123,23 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	}
 }
 
+// trusts reports whether a tunnel that gets no replies has been checked lately, which is less often the more peers either end has.
+// A flow counts from the question, so that a satellite's round trip does not add to the wait.
+func (n *Node) trusts(p *peer) bool {
+	since, pause := p.heard, time.Second
+	if n.flows(p) {
+		since, pause = p.confirmed, timing.BusyCheck
+	}
+	ownPace := min(pause+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
+	return p.oneWay && n.now-since < max(ownPace, turnAmong(n.crowdAt(p)))
+}
+
 // checkIfDue starts a search if p's path is in doubt. A relayed flow is checked sooner, as it has spare ways.
 func (n *Node) checkIfDue(p *peer, stale bool) {
 	switch eager := p.path.relayed() && n.flows(p); {
 	case p.path == path{} || p.lost:
 		n.seek(p, 0)
-	case eager && p.oneWay && p.unanswered > 0: // no reply is on its way
+	case n.flows(p) && p.oneWay && p.unanswered > 0: // no reply is on its way
 		n.seek(p, 0)
 	case eager && p.unanswered > 1:
 		n.seek(p, n.patience(p))
@@ -240,7 +248,11 @@ func (n *Node) probeVia(p *peer, way []wire.Key) {
 	p.turn++
 	n.stats.Probes++
 	pr := probe{Ask: n.newChallenge(p, Hop{}, n.now), Opening: true, Open: n.self.open, Punch: n.whereabouts(), Avoid: p.avoid}
-	n.sendVia(p, way, n.message(p, packet.Probes, wire.Encode(pr)))
+	message := n.message(p, packet.Probes, wire.Encode(pr))
+	n.sendVia(p, way, message)
+	if n.hasNewWay() && n.site.Near(n.self.newWay) { // only as a copy, since anyone on the LAN can claim one
+		n.sendVia(p, append([]wire.Key{n.self.newWay}, way...), message)
+	}
 }
 
 // shorten names the hub that a way starts from, and opens a path of this device's own to it. A tunnel

@@ -27,6 +27,9 @@ type self struct {
 	seen   [2]netip.AddrPort
 	seen4  netip.AddrPort
 	seenAt time.Duration
+	// newWay is the hub or the neighbour through which a new way out was found, at newWayAt.
+	newWay   wire.Key
+	newWayAt time.Duration
 	// asked and rechecked pace what an outsider can prompt.
 	asked, rechecked time.Duration
 	// rtt is that of peers beyond the LAN.
@@ -47,10 +50,30 @@ func (n *Node) SetLinks(now time.Duration, l Links) {
 	n.dir.SetLinks(l)
 	n.setBudgets()
 	if returned {
-		n.broadcast(n.site.Beacon(lan.UplinkBack, 0), n.site.Size() > 0)
-		n.recheck()
+		n.callBack()
 	}
 }
+
+// callBack has the whole site check its tunnels, now that it has a new way out. Their other ends would find it only from its records.
+func (n *Node) callBack() {
+	n.broadcast(n.site.Beacon(lan.UplinkBack, 0), n.site.Size() > 0)
+	n.recheck()
+}
+
+// movedToTCP follows a path's move to a connection. If that is this device's first, UDP may have been blocked.
+func (n *Node) movedToTCP(p *peer) {
+	other := n.firstDial(func(d *dial) bool {
+		owner := n.owners[d.hop]
+		return owner != nil && owner != p && d.hop.Stream != 0 && owner.path.Hop == d.hop
+	})
+	if other == nil && n.links.Border && n.connection(p.key) != nil {
+		n.self.newWay, n.self.newWayAt = p.key, n.now
+		n.callBack()
+	}
+}
+
+// hasNewWay is true until the older ways have had time to fall silent.
+func (n *Node) hasNewWay() bool { return n.now-n.self.newWayAt < timing.Early }
 
 // describe has this device's record say how it can be reached.
 func (n *Node) describe() {
@@ -74,7 +97,11 @@ func (n *Node) describe() {
 // renewBorders waits before it displaces any, since after an outage they return one by one.
 func (n *Node) renewBorders() {
 	s := &n.self
-	next := renew(s.borders, n.borders(), directory.MaxBorders)
+	offered := n.borders()
+	next := renew(s.borders, offered, directory.MaxBorders)
+	if gateways := lists.Filter(offered, n.view.IsVoucher); len(gateways) > 0 && len(lists.Among(next, gateways)) == 0 {
+		next = slices.Concat(gateways[:1], next[:len(next)-1]) // every hub knows the way to it
+	}
 	if len(lists.Without(s.borders, next)) == 0 {
 		s.borders, s.displaceAt = next, 0
 		return
