@@ -54,8 +54,10 @@ func (n *Node) tryOthers(p *peer) {
 	}
 	roundabout := p.path.relayed() || p.path.udp() // which is then shunned
 	if roundabout {
-		n.ping(p, p.path, probe{})
-		n.explore(p)
+		if !n.triedByPeer(p) {
+			n.ping(p, p.path, probe{})
+			n.explore(p)
+		}
 		n.pingAll(p, p.provenByUDP()) // explore needs p's record, which the end that was called may lack
 	} else if n.dir.Open(p.key) { // it is for the end that dialled to try
 		n.pingAll(p, n.candidates(p, true))
@@ -63,6 +65,12 @@ func (n *Node) tryOthers(p *peer) {
 	if udpFails := p.upgrade.Gap > 4*n.timeout(p); udpFails && roundabout {
 		n.pingAll(p, n.dial(p, nil))
 	}
+}
+
+// triedByPeer reports whether the first tries have failed, and p has made one since this device's last. Either end's
+// punch serves both, but each end must find its own way off a slow relay.
+func (n *Node) triedByPeer(p *peer) bool {
+	return p.upgrade.Gap > timing.Early && n.now-p.punched < p.upgrade.Gap/2 && p.rtt.Timeout() < time.Second
 }
 
 // joinPunch probes the addresses that p sent through a relay. It has just probed
