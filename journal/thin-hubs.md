@@ -94,4 +94,9 @@ I had concluded above that the hub's own budget gains nothing. It gains most, on
 ## What is left
 
 - The first second is unchanged, since the hub knows nothing yet. Callers open TCP connections in it, whose repeats no budget reaches, and the queue takes 15 s to drain.
+- On 170 real daemons (`scenarios/reach/thin-hubs.yaml`) the worst cut-off was 14 and 15 s in two runs, and 19 s in one without the budget. Half the devices took up to 9 s, and 15 s without.
+  The scenario still fails, because the entries are not logged: after 90 s one of three was, and none without the budget.
+- A tester (a model) had 24 gateways with leases of 2 minutes on two such hubs. Orders took 8 s, but the entry was not logged in 130 s and over half of the gateways lapsed, as in release 58bc3ff.
+  In the simulator that load is the vouchers' polls of each other, and their renewals. So few callers lose too few checks to start a budget, but polling whenever the queue was long gained nothing: 13 to 29 s to log the entry, against 14 to 28.
+  Dropping retries at random is no cure. The vouchers should poll each other only if the panel is silent, and not while it is slow.
 - Entries wait while the uplink is thin. In three of eight seeds some site was still fetching them 10 s after the heal, and so missed `recovery`.

@@ -157,9 +157,9 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
 	switch {
 	case n.search == assist:
-		members := time.Duration(n.view.Roster.Len())
-		round := max(members*timing.MemberLook, timing.Pass)
-		first := min(members*timing.FirstLook, round/2) * time.Duration(p.salt%1024) / 1024
+		members := n.view.Roster.Len()
+		round := max(time.Duration(members)*timing.MemberLook, timing.Pass)
+		first := min(time.Duration(members)*timing.FirstLook, round/2) * time.Duration(p.salt%1024) / 1024
 		return max(p.askedAt+round, n.namedAt+first, n.lookedAt+n.leastGap(sought))
 	case n.search == rescueByUDP:
 		return max(p.askedAt+timing.Pass, n.lookedAt+timing.CrowdPass/time.Duration(len(n.targets)))

@@ -36,6 +36,7 @@ func (n *Node) setBudgets() {
 		}
 		share := rate.Limit(bytes) / rate.Limit(shares)
 		if budgets[hub] == nil { // empty, since all the callers begin together
+			n.cfg.Logger.Info("a hub's uplink is full, so entries and leases will wait behind removals", "hub", hub.Short())
 			budgets[hub] = rate.NewLimiter(share, burst)
 			budgets[hub].AllowN(n.clock(), burst)
 		}
@@ -57,14 +58,13 @@ func (n *Node) overBudget(s Send) bool {
 	if budget == nil || forTunnel(&s.Packet) || n.site.OnLink(s.Hop.Addr) {
 		return false
 	}
-	switch size := min(s.Packet.Size()+ipHeaders, callerBurst); {
-	case mayWait(&s):
-		if !budget.AllowN(n.clock(), size) {
-			n.drop(wire.ErrRateLimited)
-			return true
-		}
-	case own && budget.TokensAt(n.clock()) > -float64(budget.Limit()): // the debt is at most a second's
-		budget.ReserveN(n.clock(), size)
+	// A packet may overdraw the budget, or small ones would always get ahead of large ones. The debt is at most a second's.
+	switch tokens := budget.TokensAt(n.clock()); {
+	case mayWait(&s) && tokens <= 0:
+		n.drop(wire.ErrRateLimited)
+		return true
+	case mayWait(&s), own && tokens > -float64(budget.Limit()):
+		budget.ReserveN(n.clock(), min(s.Packet.Size()+ipHeaders, callerBurst))
 	}
 	return false
 }

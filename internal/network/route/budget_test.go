@@ -21,6 +21,7 @@ func TestOnlyOrdersAndTunnelsExceedACongestedHubsBudget(t *testing.T) {
 			c.from.tellLinks()
 			c.from.sent = nil
 			for range 100 {
+				clear(gateway.missed) // this world's checks are not in the orders' lane, so the budget drops them
 				c.from.send(c.to, packet.Replica, make([]byte, 900))
 				c.from.send(c.to, packet.Urgent, []byte("order"))
 				c.from.send(c.to, packet.Handshakes, []byte("hello"))
