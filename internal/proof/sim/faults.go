@@ -57,7 +57,7 @@ func (w *world) storm() {
 		}
 	}
 	if w.FalseAlarms {
-		for _, act := range []func(){w.allowQuarantine, w.rally, w.accuse, w.accuse} {
+		for _, act := range []func(){w.enrolSuspects, w.allowQuarantine, w.rally, w.accuse, w.accuse} {
 			act()
 			w.wait(time.Second + 10*w.Latency)
 		}

@@ -15,6 +15,19 @@ const Quarantine Promise = "quarantine"
 
 const suspectTag = "phone"
 
+// enrolSuspects adds the newcomers in half of the runs, so that an admin can accuse more devices than the quarantine allows.
+func (w *world) enrolSuspects() {
+	if w.Acts%2 == 0 {
+		return
+	}
+	var c roster.Change
+	w.plans.enrolled = slices.Clone(w.nodes[len(w.nodes)-newcomers:])
+	for _, n := range w.plans.enrolled {
+		c.Add = append(c.Add, n.member)
+	}
+	allWant(some(w, w.admins, (*admin).present), w.nodes[0], signer.Proposal{Change: c})
+}
+
 // allowQuarantine has the admins tag most members, vouchers too, and set or end the quarantine.
 func (w *world) allowQuarantine() {
 	a, at := w.anyAdmin()
