@@ -89,3 +89,18 @@ At 3d17206 these seeds of `qmesh-lab reach` missed their bound on the cut-off. N
 | 301541 and 301946, `--size wide` | searched | 31 and 30 s | 30 s |
 
 The range was 100000:200030, and wide seeds from 300000, of which 513 were in batches that finished. One of the two wide misses was outside those.
+
+## Sites with no UDP
+
+Two seeds in the tests used 0.96 and 1.05 of what `recovery` allows. At the second, which has no UDP, a third of the bytes were tries for a direct path, which both ends of each relayed tunnel made in step.
+After the first few, an end now skips its try if the other has just made one. That gave 0.59 and 0.86. Skipping on a slow relay too broke `TestAFlowComesBackFromASlowRelay`, since each end chooses its own relays.
+
+A hub that is a hundred times too slow never recovers from a start. Setting [a budget](thin-hubs.md) whenever its checks took 2 s changed nothing: its queue is 10 s long, so it learns too late.
+
+## One device's way to a cut-off hub
+
+Members tried a silent hub at 33 a second between them, or once in 5 minutes each at the co-op, in case a thin uplink was why it was silent. A congested hub [is no longer given up](thin-hubs.md), and the 30 s outrank bytes, so the rate is now 500 a second.
+That is 440 kbit/s at a dead hub's address, and 35 MB a day at each site. A thin hub that returns under that load has not been simulated at the co-op's size.
+
+What remains is held back by the site's NAT, at one entry for each device, hub and port. I weighed having each device of a large lost site dial one hub on port 443 in every pass, which would find any hole that is open to all hubs.
+When the hubs stall, that puts 2,450 connections on each of four such hubs, which accept 2,048, and so shuts out the sites that have no other way.

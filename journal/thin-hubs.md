@@ -97,6 +97,14 @@ I had concluded above that the hub's own budget gains nothing. It gains most, on
 - On 170 real daemons (`scenarios/reach/thin-hubs.yaml`) the worst cut-off was 14 and 15 s in two runs, and 19 s in one without the budget. Half the devices took up to 9 s, and 15 s without.
   The scenario still fails, because the entries are not logged: after 90 s one of three was, and none without the budget.
 - A tester (a model) had 24 gateways with leases of 2 minutes on two such hubs. Orders took 8 s, but the entry was not logged in 130 s and over half of the gateways lapsed, as in release 58bc3ff.
-  In the simulator that load is the vouchers' polls of each other, and their renewals. So few callers lose too few checks to start a budget, but polling whenever the queue was long gained nothing: 13 to 29 s to log the entry, against 14 to 28.
-  Dropping retries at random is no cure. The vouchers should poll each other only if the panel is silent, and not while it is slow.
+  I counted what the real gateways offered the two hubs, which have room for 64 kB a second: renewals 60, seals 16 to 42, questions 29 (the tester ran `status` everywhere every 3 s), probes 20 and links 12.
+  So retried renewals alone fill the uplinks. Few checks are lost once the order has passed, so the budget was mostly off. The simulator logs the entry in 30 s with no lapse, so it misses part of this.
+
+  | on real daemons, one run each | gateways that lapsed, of 24 |
+  |---|---|
+  | as shipped | 18 |
+  | vouchers off the panel poll only the panel until their patience ends | 18 |
+  | that, and the hub polls whenever its queue is long, and renewals are outside the budget | 6 |
+
+  None logged the entry. The first two changes are in [experiments/thin-hubs](../experiments/thin-hubs/). What is left to try is renewals that wait by the measured round trip, where they now retry after half a second.
 - Entries wait while the uplink is thin. In three of eight seeds some site was still fetching them 10 s after the heal, and so missed `recovery`.
