@@ -74,25 +74,26 @@ type census = map[sender]int
 func (s *Sorter) Guard(r Receiver) {
 	for i, conn := range s.Conns {
 		if queue := i % queues; queue != RemovalQueue && len(s.Conns) > 1 {
-			conn.SetBound(udp.Bound{Patience: patienceOf(queue, socketPatience), Yield: s.yielder(), Overflowed: s.censusTaker(queue, r)})
+			conn.SetBound(udp.Bound{Patience: patienceOf(queue, socketPatience), Yield: s.yielder(), Overflowed: s.censusTaker(i, r)})
 		}
 	}
 }
 
 // censusTaker serves a spill too, so that a sender stays there for as long as it floods.
-func (s *Sorter) censusTaker(queue int, r Receiver) func(udp.Message, int) bool {
+func (s *Sorter) censusTaker(socket int, r Receiver) func(udp.Message, int) bool {
 	var counts census
 	return func(m udp.Message, number int) (more bool) {
 		if number == 0 {
 			counts = census{}
 		}
 		counts[senderOf(m.From, m.Data[min(int(s.offset), len(m.Data)):])]++
-		if number+1 < censusSize {
+		// A move would reorder a transfer, so that waits until it is seen to be in somebody's way.
+		if alone := socket == int(packet.DataLane) && len(counts) == 1; alone || number+1 < censusSize {
 			return true
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.shutOut(r, func(until time.Time) { s.floods.blame(queue, counts, until) })
+		s.shutOut(r, func(until time.Time) { s.floods.blame(socket%queues, counts, until) })
 		return false
 	}
 }
@@ -122,11 +123,7 @@ func (f *floods) blame(queue int, counts census, until time.Time) {
 	fromStrangers := 0
 	for from, count := range counts {
 		switch _, spilled := f.heavy[queue][from]; {
-		case spilled && count >= heavyCount:
-			f.heavy[queue][from] = until
-		case count == censusSize && queue == int(packet.DataLane) && slices.Contains(f.regulars, from):
-			// A move would reorder a transfer that is not seen to harm anyone.
-		case count >= heavyCount && len(f.heavy[queue]) < mostHeavy:
+		case count >= heavyCount && (spilled || len(f.heavy[queue]) < mostHeavy):
 			f.heavy[queue][from] = until
 		case !slices.Contains(f.regulars, from):
 			fromStrangers += count

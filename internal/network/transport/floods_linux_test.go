@@ -7,10 +7,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/udp"
 )
 
 // sluggish is a Receiver that takes a millisecond over each packet that is not wanted. Once stuck, it never finishes with one.
@@ -131,9 +133,20 @@ func TestTheKernelTakesTheLargestProgram(t *testing.T) {
 	}
 }
 
-func TestALoneTunnelKeepsItsQueue(t *testing.T) {
-	f := floods{regulars: []sender{1}}
-	if f.blame(int(packet.DataLane), map[sender]int{1: censusSize}, time.Now()); f.any() {
-		t.Error("it was moved, which would reorder its packets for nobody's good")
-	}
+func TestATunnelKeepsItsQueueUntilAnotherNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSorter(nil, 0)
+		count := s.censusTaker(int(packet.DataLane), picky{})
+		for i := range 1000 {
+			if !count(udp.Message{From: netip.MustParseAddrPort("192.0.2.1:1")}, i) {
+				t.Fatal("it was moved, which would reorder its packets for nobody's good")
+			}
+		}
+		if count(udp.Message{From: netip.MustParseAddrPort("192.0.2.2:1")}, 1000); !s.spilling.Load() {
+			t.Error("it was not moved")
+		}
+		if time.Sleep(2 * shutFor); s.spilling.Load() {
+			t.Error("it was moved for good")
+		}
+	})
 }

@@ -39,6 +39,8 @@ func patienceOf(queue int, tunnels time.Duration) time.Duration {
 		return 0
 	case int(packet.DataLane):
 		return tunnels
+	case int(packet.LeaseLane), int(packet.SetupLane): // a search that loses its first rounds is slow to try again
+		return timing.Persist
 	}
 	return timing.Queued
 }
@@ -214,6 +216,7 @@ func (s *Sorter) review(r Receiver) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.list(regulars)
+	s.floods.expire(time.Now())
 	for _, b := range s.budgets {
 		if time.Now().After(b.shutUntil) {
 			b.shutUntil = time.Time{}

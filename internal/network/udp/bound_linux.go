@@ -22,8 +22,6 @@ const (
 	fewReads = 32
 	// A wait of behind is reported as an overflow, long before a large buffer is full.
 	behind = 250 * time.Millisecond
-	// overflowGap lets the backlog clear after a report, or the next would blame those who had only waited in it.
-	overflowGap = 3 * time.Second
 )
 
 // A bound keeps one socket's queue short in time. It belongs to the socket's reader.
@@ -80,7 +78,8 @@ func (b *bound) keeps(c *Conn, m Message) bool {
 		b.drops, b.reads = drops, 0
 	}
 	if b.overflowing {
-		b.overflowing, b.quiet = b.Overflowed(m, b.shown), now+overflowGap
+		// The backlog must clear before the next report, or that would blame those who had only waited in it.
+		b.overflowing, b.quiet = b.Overflowed(m, b.shown), now+b.Patience*3/2
 		b.shown++
 	}
 	if overloaded := b.Stands() || b.size > 0; overloaded && (look || now >= b.fresh) {
