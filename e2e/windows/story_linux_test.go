@@ -47,7 +47,7 @@ func TestALaptopFromInstallingToUninstalling(t *testing.T) {
 	}
 	for i, step := range []func(){
 		s.refuseABadInvitation, s.install, s.transfer, s.reportAsAUser, s.obeyARemoval,
-		s.restartOutOfTouch, s.upgradeOutOfTouch, s.rebootOutOfTouch, s.uninstall,
+		s.restartOutOfTouch, s.upgradeOutOfTouch, s.rebootOutOfTouch, s.uninstall, s.joinLater,
 	} {
 		began := time.Now()
 		step()
@@ -188,4 +188,13 @@ func (s *story) uninstall() {
 	if s.run("msiexec", "/qn", "/x", inWindows(s.second), "UPGRADINGPRODUCTCODE=next"); s.has(programDir+"/qmesh.exe") || !s.guarded() {
 		s.t.Error("an upgrade would keep the old program, or take the guards down")
 	}
+}
+
+// A disk image holds the service and no keys.
+func (s *story) joinLater() {
+	s.Run("rm", "-r", stateDir)
+	s.run(s.installer(s.first, "")...)
+	s.logged("has not joined a mesh")
+	s.run(program, "service", "setup", "--invitation", inWindows(s.Write("invitation.txt", s.mesh.Gateway.Qmesh("invite"))), "--name", "ward-4")
+	s.await("a new device", func(now api.Status) bool { return now.Name == "ward-4" && now.Key != s.admitted.Key })
 }
