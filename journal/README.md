@@ -73,6 +73,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [removed-gateways](removed-gateways.md) | Who remembers a removed gateway's subnets, and what may a subnet do? |
 | [no-guesses](no-guesses.md) | Who decides whether an address means the clinic's machine or the home's? |
 | [guards-on-windows](guards-on-windows.md) | How are Windows' filters written, replaced and tested with no Windows machine? |
+| [windows-service](windows-service.md) | How does a Windows laptop know how long it was off, and whom does its service trust? |
 | [guarding-only-the-mesh](guarding-only-the-mesh.md) | Which packets do the guards own, and how long does a LAN stay proved? |
 | [same-numbers](same-numbers.md) | How does one server reach 192.168.1.50 at 140 clinics, and never the wrong one? |
 | [whose-clock](whose-clock.md) | Whose clock ends a locum's access, when any may be wrong and some may lie? |
