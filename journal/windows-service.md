@@ -55,4 +55,5 @@ Access lists used to name the user who made the file. In the service's folder th
 | the service "does not exist" just after it was made | `wineboot --init` on a new prefix starts two service managers | make the prefix, let it stop, and boot it |
 | a user without the Administrators group ran every command | Wine checks no pipe's access list | the test DLL checks it. We had guessed that Wine's server would |
 | an upgrade took the guards down | Wine does not set `UPGRADINGPRODUCTCODE` | the story sets it in a removal of its own |
+| once in a dozen runs, removing the package left the program | the installer went on while the service was still stopping | an action that waits for the process to end |
 | the uptime never starts again | it is the host's | each boot gets a time namespace |

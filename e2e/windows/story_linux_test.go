@@ -185,8 +185,11 @@ func (s *story) uninstall() {
 	rig.MustEcho(s.t, s.Host, "tcp", s.archive.Addr+":80", 100)
 
 	// Windows removes the old version of an upgrade with this property, and Wine without.
-	if s.run("msiexec", "/qn", "/x", inWindows(s.second), "UPGRADINGPRODUCTCODE=next"); s.has(programDir+"/qmesh.exe") || !s.guarded() {
-		s.t.Error("an upgrade would keep the old program, or take the guards down")
+	if s.run("msiexec", "/qn", "/x", inWindows(s.second), "UPGRADINGPRODUCTCODE=next"); s.has(programDir+"/qmesh.exe") {
+		s.t.Error("an upgrade would keep the old program")
+	}
+	if !s.guarded() {
+		s.t.Error("an upgrade would take the guards down")
 	}
 }
 

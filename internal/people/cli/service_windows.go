@@ -45,6 +45,12 @@ func (a *app) serviceCommands() []*cobra.Command {
 			return withNext(err, "only the service manager runs this, so use 'sc start %s'", service.Name)
 		}),
 	}, &cobra.Command{
+		Use:    "stop",
+		Short:  "Stop the service for the uninstaller",
+		Hidden: true,
+		Args:   operands(),
+		RunE:   a.unattended(func([]string) error { return service.Stop() }),
+	}, &cobra.Command{
 		Use:    "unguard",
 		Short:  "Take the guards down for the uninstaller",
 		Hidden: true,
