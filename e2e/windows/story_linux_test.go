@@ -134,13 +134,8 @@ func (s *story) keptLease(before api.Status, lost time.Duration) {
 func (s *story) restartOutOfTouch() {
 	s.mesh.Gateway.Daemon.Stop(os.Kill)
 	before := s.await("a lease", rig.LeaseValid)
-	s.run("net", "stop", "qmesh")
-	ns.Eventually(s.t, "the stop", func() error {
-		if out, err := s.try(program, "status", "--json"); !strings.Contains(out, `"running":false`) {
-			return errors.Join(errors.New(out), err)
-		}
-		return nil
-	})
+	s.run(program, "service", "stop")
+	rig.WantText(s.t, s.run(program, "status", "--json"), `"running":false`)
 	if !s.guarded() {
 		s.t.Error("stopping took the guards down")
 	}
