@@ -74,6 +74,9 @@ func (s *story) install() {
 	s.mesh.Change("add", s.Run("cat", stateDir+"/request.txt"), "--network", "clinic")
 	s.admitted = s.await("the first lease", func(now api.Status) bool { return rig.LeaseValid(now) && now.Name == "ward-3" })
 	s.logged(`eventlog.*level=INFO msg=running`)
+	for _, flag := range []string{"--listen", "--metrics", "--mtu", "--forward"} {
+		s.fails("in the service's flags", program, "service", "setup", "--", flag, "5")
+	}
 	rig.WantText(s.t, s.run("reg", "query", environmentKey, "/v", "PATH"), `C:\Program Files\qmesh`, "system32")
 }
 
@@ -180,7 +183,7 @@ func (s *story) uninstall() {
 	rig.MustEcho(s.t, s.Host, "tcp", s.archive.Addr+":80", 100)
 
 	// Windows removes the old version of an upgrade with this property, and Wine without.
-	if s.run("msiexec", "/qn", "/x", inWindows(s.second), "UPGRADINGPRODUCTCODE=next"); s.has(programDir+"/qmesh.exe") {
+	if s.run("msiexec", "/qn", "/x", inWindows(s.second), "UPGRADINGPRODUCTCODE=next"); s.has(programDir + "/qmesh.exe") {
 		s.t.Error("an upgrade would keep the old program")
 	}
 	if !s.guarded() {

@@ -29,7 +29,9 @@ func manage(f func(*mgr.Service) error) error {
 
 // RestartOnFailure has the manager start the service again, for ever, since a device that stays down misses removals.
 func RestartOnFailure() error {
-	after := func(d time.Duration) mgr.RecoveryAction { return mgr.RecoveryAction{Type: mgr.ServiceRestart, Delay: d} }
+	after := func(d time.Duration) mgr.RecoveryAction {
+		return mgr.RecoveryAction{Type: mgr.ServiceRestart, Delay: d}
+	}
 	const forgetSeconds = 300
 	actions := []mgr.RecoveryAction{after(time.Second), after(3 * time.Second), after(15 * time.Second)} // the last one repeats
 	return manage(func(s *mgr.Service) error { return s.SetRecoveryActions(actions, forgetSeconds) })

@@ -138,16 +138,24 @@ type Tunnel struct {
 	warnings map[string][]string // by source
 }
 
+// Check refuses settings with which no tunnel could open.
+func (cfg *Config) Check() error {
+	if mtu := cmp.Or(cfg.MTU, DefaultMTU); mtu < MinMTU || mtu > MaxMTU {
+		return fmt.Errorf("an MTU of %d is out of range: use %d to %d", cfg.MTU, MinMTU, MaxMTU)
+	}
+	if !cfg.Userspace && (len(cfg.Forwards)+len(cfg.Exposes) > 0 || cfg.Socks5 != "") {
+		return errors.New("--forward, --expose and --socks5 need --userspace: on TUN, programs use mesh addresses directly")
+	}
+	return nil
+}
+
 // Open starts a tunnel. It passes nothing until the view admits this device.
 func Open(cfg Config) (*Tunnel, error) {
 	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	if cfg.MTU < MinMTU || cfg.MTU > MaxMTU {
-		return nil, fmt.Errorf("an MTU of %d is out of range: use %d to %d", cfg.MTU, MinMTU, MaxMTU)
-	}
-	if !cfg.Userspace && (len(cfg.Forwards)+len(cfg.Exposes) > 0 || cfg.Socks5 != "") {
-		return nil, errors.New("--forward, --expose and --socks5 need --userspace: on TUN, programs use mesh addresses directly")
+	if err := cfg.Check(); err != nil {
+		return nil, err
 	}
 	saved, err := fence.Read(cfg.Dir)
 	if err != nil {

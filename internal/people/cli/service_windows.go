@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -20,6 +21,7 @@ import (
 	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/service"
 	"qmesh/internal/device/tunnel/guard"
+	"qmesh/internal/network/directory"
 )
 
 // Files that only the service's state directory has.
@@ -95,8 +97,11 @@ directory. FLAGS replace the service's flags for "qmesh up", from its next start
 		Example: `  qmesh service setup --invitation invitation.txt
   qmesh service setup -- --metrics 127.0.0.1:9747`,
 		RunE: a.unattended(func(flags []string) error {
-			if _, err := a.upWith(flags); err != nil {
+			if _, err := a.serviceFlags(flags); err != nil {
 				return usageError{err}
+			}
+			if name != "" && invitation == "" {
+				return usagef("a name needs an invitation")
 			}
 			if err := errors.Join(service.RegisterLog(), service.RestartOnFailure(), a.claimServiceDir()); err != nil {
 				return err
@@ -117,13 +122,20 @@ directory. FLAGS replace the service's flags for "qmesh up", from its next start
 	return cmd
 }
 
-// upWith returns the command "up", ready to run with some flags.
-func (a *app) upWith(flags []string) (*cobra.Command, error) {
-	up := a.upCommand()
-	if err := cmp.Or(up.ParseFlags(flags), up.ValidateArgs(up.Flags().Args())); err != nil {
+// serviceFlags reads flags for "qmesh up". It refuses all that it can without starting a daemon, since nobody watches a service start.
+func (a *app) serviceFlags(flags []string) (*upFlags, error) {
+	u := new(upFlags)
+	up := a.upCommandFor(u)
+	err := cmp.Or(up.ParseFlags(flags), up.ValidateArgs(up.Flags().Args()), u.parse(a), u.config.Tunnel.Check())
+	for _, address := range []string{u.metrics, u.config.Tunnel.Socks5, u.config.Tunnel.DNS} {
+		if address != "" && err == nil {
+			_, _, err = net.SplitHostPort(address)
+		}
+	}
+	if err = cmp.Or(err, directory.CheckAddrs(u.config.Endpoints)); err != nil {
 		return nil, fmt.Errorf("in the service's flags: %w", err)
 	}
-	return up, nil
+	return u, nil
 }
 
 func (a *app) claimServiceDir() error {
@@ -142,6 +154,9 @@ func (a *app) joinService(invitation, name string) error {
 	id, _ := store.LoadIdentity(a.state) // joining reports what is wrong with it, or with an empty name
 	computer, _ := os.Hostname()
 	name = strings.ReplaceAll(strings.ToLower(cmp.Or(name, id.Name, computer)), "_", "-")
+	if id.Name != "" && name != id.Name {
+		return fmt.Errorf("this computer has already joined as %s; leave the name out", id.Name)
+	}
 	r, err := daemon.Join(a.state, line, name, nil)
 	if err != nil {
 		return err
@@ -172,12 +187,11 @@ func (a *app) serviceDaemon(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	up, err := a.upWith(flags)
+	u, err := a.serviceFlags(flags)
 	if err != nil {
 		return err
 	}
-	up.SetContext(ctx)
-	return up.RunE(up, nil)
+	return a.up(ctx, u)
 }
 
 // keepCrashes has a panic written to a file, since a service has no standard error. A full disk must not stop the daemon.

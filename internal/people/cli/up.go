@@ -37,8 +37,9 @@ type upFlags struct {
 	level             slog.Level
 }
 
-func (a *app) upCommand() *cobra.Command {
-	var u upFlags
+func (a *app) upCommand() *cobra.Command { return a.upCommandFor(new(upFlags)) }
+
+func (a *app) upCommandFor(u *upFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run the daemon in the foreground",
@@ -55,7 +56,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 			if err := u.parse(a); err != nil {
 				return usageError{err}
 			}
-			return a.up(cmd.Context(), &u)
+			return a.up(cmd.Context(), u)
 		},
 	}
 	f, t := cmd.Flags(), &u.config.Tunnel
