@@ -49,6 +49,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [tiers](tiers.md) | How does a gateway's work stay the same from 70 devices to 3,000? |
 | [thin-hubs](thin-hubs.md) | What gets an order through a hub whose uplink is full? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
+| [mass-removal](mass-removal.md) | How does a removal of 5,000 devices cross rural uplinks? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |
 | [worn-disks](worn-disks.md) | What may a device trust when its disk has turned read-only, and how do commands reach it? |

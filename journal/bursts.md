@@ -88,3 +88,23 @@ being taken for desks and sent everything at once. Only the three real desks wer
 
 **The cut-off did not improve.** Its worst was 1.1 to 2.4 s, against 1.2 to 2.6 s and once 7 s. Its median rose from 130–350 ms to 270–750. Each admin starts the next command as soon as the last ends, so whatever is saved goes into more removals a second,
 and the processors stay full. A gateway then needs ten times a laptop's share of them and gets the same. What is left is mostly the price of waking: the Go scheduler and its monitor thread are over a quarter of the profile.
+
+## The fourth try: it was the disk after all
+
+On 32 idle cores, `burst` signed only 13 to 19 removals in time, and the fourth release 11 to 18. A profile again had no peak: the scheduler and its monitor 22%, reading checks and probes 14%, the replica 8%, the database 7%, surveys 5%.
+But `pending` took 0.3 s where `approve` took 3.4, and only `approve` syncs. So I put the daemons' state in memory (`--state /dev/shm/…`), which spares the syncs and changes nothing else. Each cell has three runs, taken in turn.
+
+| | the fourth release | e75ea378, or just before it on the disk |
+|---|---|---|
+| one disk: removals signed in time | 11, 17, 18 | 13, 17, 19 |
+| in memory: removals signed in time | 100, 100, 100, with the last step late once | 100, 100, 100 |
+| in memory: median cut-off | 395, 624, 351 ms | 148, 136, 142 ms |
+| in memory: worst cut-off | 1,358, 2,334, 1,148 ms | 1,007, 756, 628 ms |
+
+The two sets ran on different machines, and the first one's host was busier. By the code, a commit takes up to five syncs and a removal at least two commits, at each of 1,000 daemons.
+No user shares a disk so, and holding writes back for longer would only flatter the lab. The real gain is in fewer syncs for a commit, which is not built.
+
+The one change made for this scenario: where only the log hears of a survey, a long queue is surveyed once a minute. That was the 5%. The lower medians come from all the changes since that release, and I did not time them apart.
+
+**The lab overstates the worst cut-offs here.** It starts a removal's clock at the first import that the desk receives during the deciding command. Two admins share that desk, so in a burst the import is often the other's.
+In the slowest removal of each run, half the devices had barred the key by 563 to 825 ms, and 99% only 50 to 80 ms later. An import says nothing of who sent it, so this is not mended.

@@ -78,3 +78,20 @@ Over all these changes the kernel's count went only from 22 ms to 20: I made the
 A gateway still takes 1.8 ms to tell 69 devices. In a profile most of its fan-out was the kernel delivering on loopback and waking each receiver, which a network card would not ask of it. I have no figure on one.
 
 `burst` still fails on these machines, as it [often did](bursts.md). The admins' commands wait for a core behind 1,000 daemons, and the profile has no peak: the replica 18%, tunnels 16%, the scheduler 13%, and the monitor, the database and the collector 9% each.
+
+## Did format 4 and the tiers slow it?
+
+One run of `cutoff 1000` at c732a88d gave 1.84 times the floor, where the fourth release is on record at 1.2 to 1.4. So I ran the two in turn, with seven removals in a run.
+
+| | the fourth release | c732a88d |
+|---|---|---|
+| median | 45, 37, 45 ms | 42, 45, 47 ms |
+| over the floor | 1.71, 1.57, 1.85 | 1.73, 1.83, 1.94 |
+| the gate closes | 196, 188, 191 µs | 185, 189, 188 µs |
+| the reader is free after a further | 118, 80, 90 µs | 107, 118, 129 µs |
+
+The ranges overlap, so most of the gap was between machines and not between builds. In both, the first removals of a run take about 47 ms and the later ones about 33, so short runs read high. I did not find why.
+The reader is busy about 25 µs longer, probably as a tier passes on an order that it heard before its gateway's copy.
+
+In profiles of 150 daemons, the samples from the first bar to the last rose from 515 to 586. Passing the order on is 14% of them, the bar's write and sync 13%, the certificate 11% and the scheduler with its monitor 17%.
+The floor neither writes nor passes anything on. To reach it on one machine, a daemon would have to put off that sync, which no user would gain from.

@@ -97,7 +97,10 @@ const (
 func noteSuspensions(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time, notes *store.Batch) error {
 	keys := slices.Concat(l.Suspended(), news.Released)
 	if len(news.Barred) > 0 {
-		for range disk.Scan(suspensionPrefix) { // a bar can only end a spell, and most devices have noted none
+		for _, err := range disk.Scan(suspensionPrefix) { // a bar can only end a spell, and most devices have noted none
+			if err != nil {
+				return err
+			}
 			keys = append(keys, news.Barred...)
 			break
 		}
