@@ -35,6 +35,9 @@ The machine was shared, so the rows compare only roughly.
 **What remained.** Each link's message waited its turn for the replica, 2 s at the median and 26 s at worst in the slowest run. Signatures that are sent without a link shared a lane with the tunnels' probes, and one came 48 s late.
 Each admin's command takes 5 to 10 s, so that shape still fails `stable`. Signatures now [go first at the replica](../tiers.md#signatures-and-the-replicas-lock).
 
+**Since then.** In one run of that shape, each admin began to approve within 13 s of the end of the last one's command, and the worst cut-off was 6.4 s. The shape still fails. Commands take 7 s, a quarter of the probes are lost, and no entry was sealed.
+The profile has no peak: reading probes and checks 20%, the scheduler and its monitor 20%, the search for routes 8% and handshakes 8%.
+
 **`burst` is another matter.** In a copy with 170 daemons on four cores, every completed removal reached every device within 2.5 s. Each admin runs 100 commands in turn, and each took 1.3 s on the full processors.
 A profile had no peak, as [before](../bursts.md). Nothing was changed for it.
 
