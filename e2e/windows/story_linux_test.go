@@ -63,7 +63,8 @@ func (s *story) installer(msi, properties string) []string {
 // A user has made the service's folder first, with keys that the user knows.
 func (s *story) refuseABadInvitation() {
 	s.run(s.asUser, filepath.Join(filepath.Dir(s.first), "qmesh-windows-amd64.exe"), "--state", `C:\ProgramData\qmesh`, "join", s.mesh.Gateway.Qmesh("invite"), "--name", "ward-3")
-	s.fails("cut short", s.installer(s.first, "INVITATION="+s.mesh.Gateway.Qmesh("invite")[:60])...)
+	s.fails("cut short", s.installer(s.first, "INVITATION="+s.mesh.Gateway.Qmesh("invite")[:60]+" FLAGS=--userspace")...)
+	s.fails("exit status 1", "reg", "query", `HKLM\SOFTWARE\qmesh`, "/v", "Flags")
 	if s.has(stateDir + "/identity") {
 		s.t.Fatal("the user's keys were kept, or half an invitation made a device")
 	}

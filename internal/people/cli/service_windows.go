@@ -106,15 +106,15 @@ directory. FLAGS replace the service's flags for "qmesh up", from its next start
 			if err := errors.Join(service.RegisterLog(), service.RestartOnFailure(), a.claimServiceDir()); err != nil {
 				return err
 			}
-			if len(flags) > 0 { // first, since a service that waits starts as soon as there are keys
-				if err := service.SetFlags(flags); err != nil {
+			if invitation != "" {
+				if err := a.joinService(invitation, name); err != nil {
 					return err
 				}
 			}
-			if invitation == "" {
+			if len(flags) == 0 {
 				return nil
 			}
-			return a.joinService(invitation, name)
+			return service.SetFlags(flags) // last, since an installation that fails does not take them back
 		}),
 	}
 	cmd.Flags().StringVar(&invitation, "invitation", "", "join by `INVITATION`: the line from 'qmesh invite', or a file that holds it")
