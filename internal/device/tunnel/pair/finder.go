@@ -113,7 +113,8 @@ func (f *Finder) Reply(from wire.Key, reply envelope.Message) {
 	if standbyWins(p.gateway.claim(now), p.standby.claim(now)) {
 		leader = standby.Key
 	}
-	if from == p.leader || said.Leads { // that the other does not lead is no news
+	lost := p.unanswered != 0 && now-p.unanswered >= doubtFor
+	if from == p.leader || said.Leads || lost { // while the leader answers, that the other does not lead is no news
 		f.follow(gateway, p, leader)
 	}
 	if from == p.leader && said.Leads {

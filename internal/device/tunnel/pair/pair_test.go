@@ -205,6 +205,29 @@ func TestARemovedLeaderLosesTheAddressUntold(t *testing.T) {
 	}
 }
 
+func TestWithNoLeaderPacketsReturnToTheGateway(t *testing.T) {
+	w := newWorld(t)
+	w.first.cut = true
+	w.run(3 * time.Second)
+	w.first.cut, w.spare.cut = false, true
+	w.first.seat.cfg.Assignments = func() []Assigned { return nil }
+	w.run(5 * time.Second)
+	pass := w.far.filter.Pass()
+	if carrier, _ := pass.Carrier(scanner); carrier.Key != w.first.view.Self {
+		t.Error("they still go to the dead standby")
+	}
+}
+
+func TestAnExpiredLeaderGivesTheAddressUp(t *testing.T) {
+	w := newWorld(t)
+	r, _ := w.far.view.Roster.Apply(roster.Change{Edit: []roster.MemberEdit{{Key: w.first.view.Self, Expires: 1}}})
+	for _, n := range w.nodes() {
+		n.view.Roster, n.view.Ended = r, []roster.Expiry{1}
+	}
+	w.run(2 * time.Second)
+	w.leads(w.spare, 2)
+}
+
 func TestAStandbyNeedsTheKeysAndAProof(t *testing.T) {
 	w := unproved(t)
 	if !slices.ContainsFunc(w.spare.keys, func(key *ecdh.PrivateKey) bool { return key.Equal(w.first.keys[0]) }) || len(w.first.keys) != 1 {

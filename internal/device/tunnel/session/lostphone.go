@@ -45,8 +45,13 @@ func (t *Table) callLostPhone(index uint32, from packet.Remote) {
 
 // callAt starts a handshake at an address that nothing proves, since an index can be replayed. So it moves no phone that has been heard.
 func (p *Peer) callAt(at packet.Remote, identity int) {
+	l := p.table.cfg.Layout()
+	gateway, ok := l.Roster.Member(l.Principal)
 	p.act(func(now time.Duration) {
-		if s := p.Current(now); s != nil && now-s.made >= checkAfter { // it has made a newer one with this device's partner
+		if ok && len(gateway.Shared) > 0 && at.Addr.Addr().IsPrivate() {
+			defer p.hurry(now)
+		}
+		if s := p.Current(now); s != nil && now-s.made >= recallAfter { // it has made a newer one with this device's partner
 			p.renew(now)
 		}
 		if p.met.Load() || p.unproven.Load() != nil {
@@ -57,4 +62,13 @@ func (p *Peer) callAt(at packet.Remote, identity int) {
 		p.used.set(now)
 		p.initiate(now, maxUnanswered)
 	})
+}
+
+// recallAfter is how long a phone on the LAN has to answer a call. While a shared address moves, its answer may go to the other machine.
+const recallAfter = 500 * time.Millisecond
+
+func (p *Peer) hurry(now time.Duration) {
+	if a := p.initiating; a != nil {
+		a.ends = min(a.ends, max(now, a.began+recallAfter))
+	}
 }
