@@ -71,6 +71,16 @@ func TestOneLeadsWhereVRRPIsDroppedAndBothDoNoHarm(t *testing.T) {
 	c.Change("route", "add", "west", subnet)
 	c.Change("rules", "add", "west", "network:hq -> "+subnet+" any")
 	c.strays["reached the other clinic's scanner"] = rig.Counter(machine(t, west, "other", scannerAt), "input", "ip daddr "+scannerAt)
+	_, idle := c.ready()
+	port := map[*box]string{c.first: "port1", c.spare: "port2"}[idle]
+	c.site.LAN.Run("ip", "link", "set", port, "nomaster")
+	c.awaitHolding(idle, true)
+	meanwhile := rig.StartTransfer(t, c.records.Host, c.unique+":104")
+	c.site.LAN.Run("ip", "link", "set", port, "master", "bridge0")
+	c.ready()
+	if meanwhile.Advances(t); meanwhile.Stop() != nil {
+		t.Error("the return of the box that stood by ended a connection")
+	}
 	x := c.startTraffic()
 
 	for _, b := range []*box{c.first, c.spare} {
@@ -150,7 +160,7 @@ func TestARemovedGatewayYieldsWithNoUplinkAndItsReplacementStandsBy(t *testing.T
 func TestAStandbyStartsAlone(t *testing.T) {
 	t.Parallel()
 	c := newClinic(t)
-	c.spare.Shell("until [ \"$(tr -d '\\0' < state/standby | wc -c)\" != 0 ]; do sleep 0.05; done")
+	c.spare.Shell("until grep home state/pair; do sleep 0.05; done")
 	rig.Firewall(c.site.Router, "forward", "drop")
 	unplug(c.first)
 	c.spare.failover.Stop(syscall.SIGTERM)

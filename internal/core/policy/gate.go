@@ -21,6 +21,7 @@ type Gate struct {
 	layout     *Layout
 	generation uint32
 	leaders    leaders
+	astray     bool
 	table      flowTable
 	// ownStack is set by Resume, and stackEnding by EndStack.
 	ownStack, stackEnding bool
@@ -42,6 +43,7 @@ type Pass struct {
 	layout     *Layout
 	generation uint32
 	leaders    leaders
+	astray     bool
 
 	// A batch mostly repeats one flow, and such a run is judged once.
 	last        header
@@ -86,7 +88,7 @@ func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 		g.layout = g.layout.next(v)
 		g.generation++
 	}
-	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders}
+	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders, astray: g.astray}
 }
 
 // An Origin checks where a packet really came from, given where the log says that its source lies.
@@ -172,6 +174,8 @@ func (p *Pass) route(src, dst [4]byte, origin Origin) (verdict Verdict, from, to
 	switch {
 	case verdict.From == verdict.To, remote(verdict.From) && remote(verdict.To):
 		verdict.Refusal = ErrTransit
+	case p.astray && (onOwnLAN(from, verdict.From) || onOwnLAN(to, verdict.To)):
+		verdict.Refusal = ErrAstray
 	case !p.view.Leased(p.now) && !p.leaders.lapseAllows(p.view, p.now, from, to):
 		verdict.Refusal = ErrLapsed
 	}

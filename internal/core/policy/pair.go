@@ -32,6 +32,15 @@ func (g *Gate) SetLeader(gateway, leader wire.Key) {
 	g.leaders = next
 }
 
+// SetAstray closes this device's subnets while it may be on another LAN with their numbers.
+func (g *Gate) SetAstray(astray bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.astray = astray
+}
+
+func onOwnLAN(e End, neighbour *roster.Member) bool { return neighbour == nil && e.Routed() }
+
 // Gateway returns the member whose route or phone an end is, or zero if the end is a daemon.
 func (e End) Gateway() wire.Key {
 	if e.Routed() {

@@ -16,6 +16,7 @@ const (
 	ErrExpired     wire.Refusal = "expired"
 	ErrSpoofed     wire.Refusal = "wrong-source"
 	ErrTransit     wire.Refusal = "not-for-this-device"
+	ErrAstray      wire.Refusal = "lan-unproved"
 	ErrLapsed      wire.Refusal = "lease-lapsed"
 	ErrNoRule      wire.Refusal = "no-rule"
 	ErrEnded       wire.Refusal = "flow-ended"

@@ -42,6 +42,11 @@ func (r *Roster) Principal(m *Member) *Member {
 	return m
 }
 
+// Promoted reports whether a member has its routes from one of the latest removed devices, as that one's standby.
+func (r *Roster) Promoted(key wire.Key) bool {
+	return slices.ContainsFunc(r.settings.Places, func(p *Place) bool { return p.Promoted == key })
+}
+
 // IsStandby reports whether the log names a gateway that m stands by for.
 func (m *Member) IsStandby() bool { return m.StandsBy != wire.Key{} }
 

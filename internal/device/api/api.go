@@ -71,7 +71,8 @@ type Service interface {
 	// Endpoints returns the addresses at which a device says it can be reached.
 	Endpoints(ctx context.Context, device string) (Endpoints, error)
 	// Failover returns what a gateway or its standby wants of keepalived. The caller must obey, and ask again several times a second.
-	Failover(ctx context.Context) (Failover, error)
+	// deaf says that nothing comes from the LAN.
+	Failover(ctx context.Context, deaf bool) (Failover, error)
 	// AddPeer syncs with whichever device of this log is at HOST:PORT.
 	AddPeer(ctx context.Context, addr string) (wire.Key, error)
 	// SignIn returns the host that it opened.

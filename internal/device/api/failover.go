@@ -24,8 +24,12 @@ type Failover struct {
 	Addresses []SharedAddress `json:"addresses"`
 	// Priority is VRRP's. With 0 the machine must not have the addresses.
 	Priority int `json:"priority"`
+	// Fallback takes its place when the daemon stops answering.
+	Fallback int `json:"fallback"`
 	// Announce is true while the machine should keep telling the LAN that it has them.
 	Announce bool `json:"announce"`
+	// Listen is true while the daemon wants to know whether the machine hears its LAN.
+	Listen bool `json:"listen"`
 }
 
 // A SharedAddress belongs on a link, where the machine also has an address of its own.
@@ -36,6 +40,6 @@ type SharedAddress struct {
 }
 
 // Failover implements Service.
-func (c *Client) Failover(ctx context.Context) (Failover, error) {
-	return call[Failover](ctx, c, "failover", struct{}{})
+func (c *Client) Failover(ctx context.Context, deaf bool) (Failover, error) {
+	return call[Failover](ctx, c, "failover", deaf)
 }

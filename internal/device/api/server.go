@@ -55,7 +55,7 @@ func Handler(s Service) http.Handler {
 		"readers":   answer(readers),
 		"level":     answer(s.Level),
 		"endpoints": answer(s.Endpoints),
-		"failover":  ask(s.Failover),
+		"failover":  answer(s.Failover),
 		"introduce": answer(s.Introduce),
 		"peer":      answer(s.AddPeer),
 		"sign-in":   answer(s.SignIn),

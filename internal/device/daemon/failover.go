@@ -7,15 +7,15 @@ import (
 )
 
 // Failover implements api.Service.
-func (d *Daemon) Failover(context.Context) (f api.Failover, _ error) {
+func (d *Daemon) Failover(_ context.Context, deaf bool) (f api.Failover, _ error) {
 	if d.tunnel == nil {
 		return f, api.ErrNotRunning
 	}
-	orders := d.tunnel.Seat().Orders(len(d.mesh.Peers()) == 0)
+	orders := d.tunnel.Seat().Orders(len(d.mesh.Peers()) == 0, deaf)
 	for _, b := range orders.Berths {
 		f.Addresses = append(f.Addresses, api.SharedAddress{Address: b.Shared, Link: b.Own.Link, Own: b.Own.Addr()})
 	}
-	f.Priority, f.Announce = orders.Priority, orders.Announce
+	f.Priority, f.Fallback, f.Announce, f.Listen = orders.Priority, orders.Fallback, orders.Announce, orders.Listen
 	return f, nil
 }
 

@@ -17,9 +17,6 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// patience is how long the daemon may take before it counts as hung.
 	patience = time.Second
-	// orphaned is the priority of a machine whose daemon does not answer. It keeps the addresses only
-	// if no other wants them, since the machine may also be the LAN's router.
-	orphaned = 10
 )
 
 // A vrrp is a running keepalived.
@@ -28,12 +25,14 @@ type vrrp interface {
 	prioritise(priority int) error
 	// announce tells the LAN that the addresses are here, unless it just has.
 	announce()
+	// deaf reports whether a link has brought nothing for too long, while every call has had listen.
+	deaf(listen bool) bool
 	// stop ends it, and releases the addresses.
 	stop()
 }
 
 // supervise keeps a vrrp as the daemon wants it, until ctx ends or that fails.
-func supervise(ctx context.Context, ask func(context.Context) (api.Failover, error), start func([]api.SharedAddress) (vrrp, error)) (err error) {
+func supervise(ctx context.Context, ask func(ctx context.Context, deaf bool) (api.Failover, error), start func([]api.SharedAddress) (vrrp, error)) (err error) {
 	var running vrrp
 	var have api.Failover
 	stop := func() {
@@ -45,9 +44,9 @@ func supervise(ctx context.Context, ask func(context.Context) (api.Failover, err
 	defer stop()
 	for ; ctx.Err() == nil; _ = wait.For(ctx, pollEvery) {
 		asking, cancel := context.WithTimeout(ctx, patience)
-		want, silence := ask(asking)
+		want, silence := ask(asking, running != nil && running.deaf(have.Listen))
 		if cancel(); silence != nil {
-			want = api.Failover{Addresses: have.Addresses, Priority: min(have.Priority, orphaned)}
+			want = api.Failover{Addresses: have.Addresses, Priority: have.Fallback, Fallback: have.Fallback}
 		}
 		if !slices.Equal(want.Addresses, have.Addresses) {
 			stop()

@@ -16,6 +16,7 @@ type recorder struct{ calls []string }
 
 func (r *recorder) note(call string) { r.calls = slices.Compact(append(r.calls, call)) }
 func (r *recorder) announce()        { r.note("announce") }
+func (*recorder) deaf(bool) bool     { return false }
 func (r *recorder) stop()            { r.note("stop") }
 
 func (r *recorder) prioritise(priority int) error {
@@ -27,8 +28,8 @@ func TestKeepalivedFollowsTheDaemonAndOutlivesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		one, two := []api.SharedAddress{{Link: "one"}}, []api.SharedAddress{{Link: "two"}}
 		// With nil the daemon hangs.
-		answers := []*api.Failover{nil, {Addresses: one}, nil, {Addresses: one, Priority: 200, Announce: true}, nil, {}, {Addresses: two}}
-		ask := func(ctx context.Context) (api.Failover, error) {
+		answers := []*api.Failover{nil, {Addresses: one}, nil, {Addresses: one, Priority: 200, Fallback: 10, Announce: true}, nil, {}, {Addresses: two}}
+		ask := func(ctx context.Context, _ bool) (api.Failover, error) {
 			answer := answers[0]
 			if answers = answers[1:]; answer == nil {
 				<-ctx.Done()

@@ -30,7 +30,7 @@ func Run(ctx context.Context, state string, log io.Writer) error {
 		return fmt.Errorf("'qmesh failover' is running on this machine already: %w", err)
 	}
 	defer only.Close()
-	ask := func(ctx context.Context) (api.Failover, error) { return api.At(state).Failover(ctx) }
+	ask := api.At(state).Failover
 	runtime.LockOSThread() // keepalived is told to end when the thread that started it does
 	defer runtime.UnlockOSThread()
 	return supervise(ctx, ask, func(addresses []api.SharedAddress) (vrrp, error) { return start(program, addresses, log) })
@@ -42,6 +42,7 @@ type keepalived struct {
 	priority   int
 	announcing rate.Sometimes
 	end        context.CancelFunc
+	ears       map[string]*ear // by link
 	// failure is set before ended is closed.
 	ended   chan struct{}
 	failure error
@@ -53,7 +54,7 @@ func start(program string, addresses []api.SharedAddress, log io.Writer) (vrrp, 
 		return nil, err
 	}
 	ctx, end := context.WithCancel(context.Background())
-	k := &keepalived{dir: dir, addresses: addresses, announcing: rate.Sometimes{Interval: 500 * time.Millisecond}, end: end, ended: make(chan struct{})}
+	k := &keepalived{dir: dir, addresses: addresses, announcing: rate.Sometimes{Interval: 500 * time.Millisecond}, ears: map[string]*ear{}, end: end, ended: make(chan struct{})}
 	cmd := exec.CommandContext(ctx, program, "--dont-fork", "--dont-respawn", "--vrrp", "--log-console", "--no-syslog",
 		"--use-file", k.file("conf"), "--pid", k.file("pid"), "--vrrp_pid", k.file("vrrp-pid"))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
@@ -101,9 +102,23 @@ func (k *keepalived) prioritise(priority int) error {
 func (k *keepalived) announce() {
 	k.announcing.Do(func() {
 		for _, a := range k.addresses {
-			_ = gratuitousARP(a) // as good as lost on the way
+			_ = askARP(a.Link, a.Address, a.Address) // as good as lost on the way
 		}
 	})
+}
+
+func (k *keepalived) deaf(listen bool) (deaf bool) {
+	if !listen {
+		clear(k.ears)
+		return false
+	}
+	for _, a := range k.addresses {
+		if k.ears[a.Link] == nil {
+			k.ears[a.Link] = &ear{SharedAddress: a}
+		}
+		deaf = k.ears[a.Link].deaf() || deaf
+	}
+	return deaf
 }
 
 func (k *keepalived) stop() {

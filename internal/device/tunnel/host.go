@@ -40,7 +40,7 @@ func (t *Tunnel) openHost() (err error) {
 func (t *Tunnel) keepFence() {
 	keeper := fence.Keeper{
 		Dir: t.cfg.Dir, Saved: t.saved, View: t.cfg.View, Layout: t.filter.Layout, Host: t.host, Ways: t.ways,
-		Phones: t.sessions.Endpoints, IsHome: t.isHome, Prove: t.prove, Warn: t.warn,
+		Phones: t.sessions.Endpoints, IsHome: t.vouchesFor, Prove: t.prove, Warn: t.warn,
 	}
 	keeper.Run(t.ctx, t.moved)
 }

@@ -107,7 +107,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			t.counts.drop(verdict.Refusal, 1)
 			if verdict.Refusal == policy.ErrLapsed {
 				s.Decline(packet)
-			} else if verdict.Over {
+			} else if verdict.Over && !t.seat.Unsure() {
 				t.reaper.RefuseInbound(peer, &pass, verdict, packet)
 			}
 			continue

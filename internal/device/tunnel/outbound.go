@@ -104,7 +104,9 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged) {
 		}
 		if verdict.Over && staged == nil {
 			t.counts.drop(verdict.Refusal, 1)
-			t.reaper.RefuseOutbound(&pass, verdict, packet)
+			if !t.seat.Unsure() {
+				t.reaper.RefuseOutbound(&pass, verdict, packet)
+			}
 			continue
 		}
 		if verdict.Refusal != "" || verdict.To == nil {

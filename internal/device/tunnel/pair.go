@@ -18,7 +18,7 @@ func (t *Tunnel) attachToPairs() {
 	send := func(to wire.Key, m envelope.Message) { t.cfg.Mux.Send(to, packet.Handshakes, m.Encode()) }
 	cfg := pair.Config{
 		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
-		Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
+		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 	}
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
 		cfg.AnswerFrom = mux.AnswerFrom
@@ -34,6 +34,11 @@ func (t *Tunnel) isHome(link int, hosts netip.Prefix) bool {
 		return t.host.IsHome(link, hosts)
 	}
 	return t.ways != nil && t.ways.IsHome(link, hosts)
+}
+
+// vouchesFor is isHome for a proof, which a machine that may be on the wrong LAN must not give.
+func (t *Tunnel) vouchesFor(link int, hosts netip.Prefix) bool {
+	return !t.seat.Astray() && t.isHome(link, hosts)
 }
 
 // receiveLead needs no lease, so that a pair can move the lead away from a member that has lapsed.

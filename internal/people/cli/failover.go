@@ -16,10 +16,12 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/failover"
+	"qmesh/internal/device/tunnel/pair"
 )
 
 func (a *app) failoverCommand() *cobra.Command {
-	return &cobra.Command{
+	var here bool
+	cmd := &cobra.Command{
 		Use:   "failover",
 		Short: "Move a LAN address between a gateway and its standby",
 		Long: `Runs keepalived, so that the address which a gateway shares with its standby is on
@@ -32,9 +34,18 @@ keepalived, and root or both CAP_NET_ADMIN and CAP_NET_RAW.`,
 			if _, err := store.LoadIdentity(a.state); err != nil {
 				return err
 			}
-			return failover.Run(cmd.Context(), a.state, a.Stderr)
+			if !here {
+				return failover.Run(cmd.Context(), a.state, a.Stderr)
+			}
+			err := pair.SaveHome(a.state)
+			if err == nil {
+				a.notef("Restart the daemon. This machine then takes its present LAN for its clinic's.")
+			}
+			return err
 		},
 	}
+	cmd.Flags().BoolVar(&here, "here", false, "only record that this machine is on its clinic's LAN, where no partner is left to prove it")
+	return cmd
 }
 
 // pairing finds the gateway that a device is to stand by for. Clinics may have the same numbers, so only its home network counts.

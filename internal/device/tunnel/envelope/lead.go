@@ -12,8 +12,10 @@ type Claim struct {
 	// Leads is true if it has the pair's shared addresses, and For is the age of that claim, which may be negative.
 	Leads bool          `cbor:"1,keyasint,omitempty"`
 	For   time.Duration `cbor:"2,keyasint,omitempty"`
-	// Leased is true if its gate forwards packets.
-	Leased bool `cbor:"3,keyasint,omitempty"`
+	// Fit is true if it has a lease, and hears its LAN.
+	Fit bool `cbor:"3,keyasint,omitempty"`
+	// Used is true if members have been sending to it since it was last sure that its partner does not lead.
+	Used bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Limits on one handover, which then fits an envelope whichever of the three it holds.

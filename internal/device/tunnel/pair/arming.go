@@ -13,62 +13,112 @@ import (
 	"qmesh/internal/device/tunnel/onlink"
 )
 
-// armedFile holds the key of the gateway that this standby is armed for.
-const armedFile = "standby"
+// A whereabouts says whether a member of a pair is on the pair's LAN. Another LAN with the same numbers has other machines.
+type whereabouts string
 
-// arming decides whether a standby may take over. It is armed once its gateway has given it the phones' keys, and has proved that
-// both are on one LAN: another LAN with the same numbers has other machines. That is saved, for a power cut that only the standby
-// survives. It is tested again at each start, since the standby may have been moved.
+const (
+	unpaired whereabouts = ""
+	home     whereabouts = "home\n"
+	away     whereabouts = "away\n"
+
+	whereaboutsFile = "pair"
+)
+
+// SaveHome records an operator's word that the machine with a state directory is on its pair's LAN. A daemon reads that when it starts.
+func SaveHome(dir string) error {
+	name := filepath.Join(dir, whereaboutsFile)
+	defer store.ShareOwner(dir, name)
+	return store.WriteFile(name, []byte(home))
+}
+
+// arming decides whether a member of a pair may carry anything, which it may only at home. The gateway that the pair began with
+// starts there. Any other member is away until the leader has proved that both are on one LAN, and a standby also needs the phones' keys.
+// The verdict outlasts a power cut and a promotion. It is tested again after each start and each loss of the link, since the machine may have been moved.
 type arming struct {
 	dir    string
 	phones Phones
-	asker  *onlink.Asker
+	asker  prover
 	// saving lets one save run at a time.
 	saving sync.Mutex
 
-	mu sync.Mutex
-	// Each is a gateway's key, or zero. keyed and proved are of this run.
-	armed, keyed, proved wire.Key
-	failure              error
+	mu    sync.Mutex
+	where whereabouts
+	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present link.
+	keyed, proved wire.Key
+	failure       error
+}
+
+// A prover is an *onlink.Asker.
+type prover interface {
+	Test([]onlink.Guess) map[onlink.Guess]onlink.Verdict
+	Heard(wire.Key, onlink.Answer)
 }
 
 func newArming(dir string, phones Phones) *arming {
 	a := &arming{dir: dir, phones: phones, asker: onlink.NewAsker(func() {})}
-	if saved, err := os.ReadFile(filepath.Join(dir, armedFile)); err == nil && dir != "" {
-		copy(a.armed[:], saved)
+	if saved, err := os.ReadFile(filepath.Join(dir, whereaboutsFile)); err == nil && dir != "" {
+		a.where = whereabouts(saved)
 	}
 	return a
 }
 
-// check reports whether this standby is armed. Silence disarms it only while the gateway says that it is on its LAN.
-func (a *arming) check(m members, found lan, gatewayLeads bool) bool {
+func (a *arming) astray() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	gateway, was := m.gateway.Key, a.armed
-	var guesses []onlink.Guess
-	if a.proved != gateway && gatewayLeads && found.obstacle == "" {
-		b := found.berths[0]
-		guesses = []onlink.Guess{{Gateway: gateway, Self: m.self.Addr, GatewayAddr: m.gateway.Addr, Hosts: single(b.Own.Addr()), Link: b.Own.Index, From: b.Own.Addr()}}
-		if !m.gateway.Routing(b.Own.Addr()) { // the gateway routes only a part of the LAN
-			guesses[0].Hosts = single(b.Shared.Next())
-		}
+	return a.where != home && a.where != unpaired
+}
+
+// leave is for a member that is in no pair.
+func (a *arming) leave() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.asker.Test(nil)
+	a.proved = wire.Key{}
+	a.move(unpaired)
+}
+
+func (a *arming) move(to whereabouts) {
+	if a.where != to {
+		a.where = to
+		go a.save()
 	}
-	for _, verdict := range a.asker.Test(guesses) {
+}
+
+// check asks for a proof while the partner leads, and so is on the LAN. Only then does silence count.
+func (a *arming) check(m members, found lan, partnerLeads bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.where == unpaired && m.founder {
+		a.move(home)
+	} else if a.where == unpaired {
+		a.move(away)
+	}
+	var guesses []onlink.Guess
+	if found.obstacle != "" {
+		a.proved = wire.Key{}
+	} else if m.partner != nil && partnerLeads && a.proved != m.partner.Key {
+		guesses = append(guesses, guess(m, found.berths[0]))
+	}
+	for g, verdict := range a.asker.Test(guesses) {
 		switch verdict {
 		case onlink.Proved:
-			a.proved = gateway
+			a.proved = g.Gateway
 		case onlink.Unproved:
-			a.armed = wire.Key{}
+			a.move(away)
 		case onlink.Pending:
 		}
 	}
-	if a.proved == gateway && a.keyed == gateway {
-		a.armed = gateway
+	if keyed := m.self == m.gateway || a.keyed == m.gateway.Key; keyed && m.partner != nil && a.proved == m.partner.Key {
+		a.move(home)
 	}
-	if a.armed != was {
-		go a.save()
+}
+
+func guess(m members, b Berth) onlink.Guess {
+	g := onlink.Guess{Gateway: m.partner.Key, Self: m.self.Addr, GatewayAddr: m.partner.Addr, Hosts: single(b.Own.Addr()), Link: b.Own.Index, From: b.Own.Addr()}
+	if !m.gateway.Routing(b.Own.Addr()) { // the gateway routes only a part of the LAN
+		g.Hosts = single(b.Shared.Next())
 	}
-	return a.armed == gateway
+	return g
 }
 
 func (a *arming) wantsKeys(gateway wire.Key) bool {
@@ -120,7 +170,7 @@ func (a *arming) save() {
 	a.saving.Lock()
 	defer a.saving.Unlock()
 	a.mu.Lock()
-	armed := a.armed
+	where := a.where
 	a.mu.Unlock()
 	former := a.phones.GatewayKeys()[1:]
 	saved, err := store.LoadFormerKeys(a.dir)
@@ -128,7 +178,7 @@ func (a *arming) save() {
 		err = store.SaveFormerKeys(a.dir, former)
 	}
 	if err == nil {
-		err = store.WriteFile(filepath.Join(a.dir, armedFile), armed[:])
+		err = store.WriteFile(filepath.Join(a.dir, whereaboutsFile), []byte(where))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

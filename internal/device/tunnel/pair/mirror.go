@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -61,13 +62,17 @@ func (m *mirror) movedPhones(all []envelope.Phone) (moved []envelope.Phone) {
 func (m *mirror) take(cfg Config, h envelope.Handover) {
 	pass := cfg.Pass()
 	pass.Mirror(h.Notes)
-	if m.heard == nil {
-		m.heard = map[netip.Addr]envelope.Phone{}
-	}
 	for _, phone := range h.Phones {
 		if _, member := cfg.View().Roster.ByAddr(phone.Addr); member {
 			m.heard[phone.Addr] = phone
 		}
+	}
+}
+
+// recall adds the phones that this member has heard itself, unless the partner has told of them.
+func (m *mirror) recall(phones []envelope.Phone) {
+	for _, phone := range phones {
+		m.heard[phone.Addr] = cmp.Or(m.heard[phone.Addr], phone)
 	}
 }
 

@@ -65,14 +65,16 @@ func (w word) claim(now time.Duration) envelope.Claim {
 	return w.Claim
 }
 
-// standbyWins settles two claims alike at every device. If both lead, one with a lease beats one with none, and
-// then the earlier beats the later. So neither a member that returns, nor one that is plugged in elsewhere, takes the lead.
+// standbyWins settles two claims alike at every device. If both lead, a fit one wins. Of two that parted on one LAN,
+// the one that members still reached wins. Otherwise the earlier does. So neither one that returns, nor one that is plugged in elsewhere, takes the lead.
 func standbyWins(gateway, standby envelope.Claim) bool {
 	switch {
 	case !gateway.Leads || !standby.Leads:
 		return standby.Leads
-	case gateway.Leased != standby.Leased:
-		return standby.Leased
+	case gateway.Fit != standby.Fit:
+		return standby.Fit
+	case gateway.Used != standby.Used && (gateway.For-standby.For).Abs() <= takeoverWithin:
+		return standby.Used
 	}
 	return standby.For > gateway.For+askEvery
 }

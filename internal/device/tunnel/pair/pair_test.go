@@ -19,6 +19,7 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/device/tunnel/onlink"
 )
 
 var shared, scanner = netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.50")
@@ -43,7 +44,10 @@ type node struct {
 	keys   []*ecdh.PrivateKey
 	// cut is true while it is off the network.
 	cut, holds bool
-	priority   int
+	// elsewhere is true while it is on another LAN, and deaf while it has only an uplink.
+	elsewhere, deaf bool
+	received        uint64
+	priority        int
 	// unopposed counts the ticks for which it has heard no better holder.
 	unopposed int
 	last      envelope.Message
@@ -56,11 +60,25 @@ func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys,
 func (*node) PhonesHeard() []envelope.Phone            { return nil }
 func (*node) ForgetPhones()                            {}
 
+func (n *node) onLAN() bool { return !n.cut && !n.elsewhere && !n.deaf }
+
+func (*world) Heard(wire.Key, onlink.Answer) {}
+
+func (w *world) Test(guesses []onlink.Guess) map[onlink.Guess]onlink.Verdict {
+	verdicts := map[onlink.Guess]onlink.Verdict{}
+	for _, g := range guesses {
+		if verdicts[g] = onlink.Unproved; w.first.onLAN() && w.spare.onLAN() {
+			verdicts[g] = onlink.Proved
+		}
+	}
+	return verdicts
+}
+
 func (w *world) nodes() []*node { return []*node{w.first, w.spare, w.far} }
 
-// unproved returns a world whose standby has had no proof of the LAN.
+// unproved returns a world whose standby is on another LAN.
 func unproved(t *testing.T) *world {
-	w := &world{t: t, now: time.Minute, first: &node{}, spare: &node{}, far: &node{}}
+	w := &world{t: t, now: time.Minute, first: &node{}, spare: &node{elsewhere: true}, far: &node{}}
 	c := roster.Change{Format: 4}
 	for i, n := range w.nodes() {
 		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
@@ -83,7 +101,7 @@ func unproved(t *testing.T) *world {
 
 func newWorld(t *testing.T) *world {
 	w := unproved(t)
-	w.spare.seat.arming.proved = w.first.view.Self
+	w.spare.elsewhere = false
 	w.run(time.Minute)
 	w.leads(w.first, 1)
 	return w
@@ -104,8 +122,8 @@ func (w *world) boot(n *node) {
 			peer.finder.Reply(n.view.Self, m)
 		}
 	}
-	assigned := func() []Assigned { // on a link that no machine has, so that no question leaves
-		all := []Assigned{{Prefix: netip.MustParsePrefix("192.0.2.3/24"), Index: math.MaxInt32}}
+	assigned := func() []Assigned {
+		all := []Assigned{{Prefix: netip.MustParsePrefix("192.0.2.3/24")}}
 		if n.holds {
 			all = append(all, Assigned{Prefix: single(shared)})
 		}
@@ -113,8 +131,10 @@ func (w *world) boot(n *node) {
 	}
 	n.filter = &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return &n.view }, Clock: w}
 	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
-		Filter: n.filter, Send: send, Phones: n, Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
+		Filter: n.filter, Send: send, Phones: n, Received: func() uint64 { return n.received },
+		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
+	n.seat.arming.asker = w
 }
 
 // run has the far member send to the scanner all the while.
@@ -124,13 +144,17 @@ func (w *world) run(d time.Duration) {
 		w.contend(w.spare, w.first)
 		w.far.finder.Sending(w.first.view.Self, w.now)
 		w.far.finder.tick()
+		pass := w.far.filter.Pass()
+		if carrier, ok := pass.Carrier(scanner); ok && !w.nodes()[carrier.Key[0]-1].cut {
+			w.nodes()[carrier.Key[0]-1].received++
+		}
 	}
 }
 
 func (w *world) contend(n, rival *node) {
 	n.seat.tick()
-	n.priority = n.seat.Orders(false).Priority
-	hears := !w.noVRRP && !n.cut && !rival.cut
+	n.priority = n.seat.Orders(false, n.deaf).Priority
+	hears := !w.noVRRP && n.onLAN() && rival.onLAN()
 	if n.unopposed++; n.priority == abstain || hears && rival.holds && rival.priority >= n.priority {
 		n.unopposed = 0
 	}
@@ -167,7 +191,7 @@ func TestTheLeadMovesWithinThreeSecondsAndNeverBack(t *testing.T) {
 				n.cut = true
 				w.run(3 * time.Second)
 				w.leads(other, 2+i)
-				if n.seat.Orders(false).Announce || !other.seat.Orders(false).Announce {
+				if n.seat.Orders(false, false).Announce || !other.seat.Orders(false, false).Announce {
 					t.Error("the successor is not the only one that announces the address")
 				}
 				w.run(outage)
@@ -200,7 +224,7 @@ func TestARemovedLeaderLosesTheAddressUntold(t *testing.T) {
 	if w.leads(w.spare, 2); w.first.holds {
 		t.Error("it keeps the address")
 	}
-	if got := w.first.seat.Orders(true).Priority; got >= lapsed {
+	if got := w.first.seat.Orders(true, false).Priority; got >= unfit {
 		t.Errorf("with no links it has priority %d, and could beat a later standby", got)
 	}
 }
@@ -239,6 +263,64 @@ func TestAStandbyNeedsTheKeysAndAProof(t *testing.T) {
 	}
 }
 
+// refuses checks that a member carries nothing.
+func (w *world) refuses(n *node) {
+	w.t.Helper()
+	far, _ := n.view.Member(w.far.view.Self)
+	if pass := n.filter.Pass(); n.holds || pass.Carries(far.Addr.As4(), scanner.As4()) != policy.ErrAstray {
+		w.t.Error("a machine on another LAN carries the subnet")
+	}
+}
+
+func TestAPromotionProvesNoLAN(t *testing.T) {
+	w := unproved(t)
+	r, _ := w.far.view.Roster.Apply(roster.Change{Remove: []wire.Key{w.first.view.Self}})
+	w.spare.view.Roster, w.far.view.Roster = r, r
+	w.run(10 * time.Second)
+	w.refuses(w.spare)
+	w.boot(w.spare)
+	w.run(10 * time.Second)
+	w.refuses(w.spare)
+}
+
+func TestAGatewayThatReturnsElsewhereCarriesNothing(t *testing.T) {
+	w := newWorld(t)
+	w.first.cut = true
+	w.run(time.Minute)
+	w.first.cut, w.first.holds, w.first.unopposed, w.first.elsewhere = false, false, 0, true
+	w.boot(w.first)
+	w.run(10 * time.Second)
+	if w.spare.seat.Report().Ready {
+		t.Error("the pair is called ready")
+	}
+	w.spare.cut = true
+	w.run(10 * time.Second)
+	w.refuses(w.first)
+}
+
+func TestAnIdleMemberThatWasCutOffDoesNotTakeTheLead(t *testing.T) {
+	for _, noVRRP := range []bool{false, true} {
+		w := newWorld(t)
+		w.noVRRP, w.spare.cut = noVRRP, true
+		if w.run(10 * time.Second); !w.spare.seat.Unsure() || w.first.seat.Unsure() {
+			t.Error("only the one in use may reset a connection that it does not know")
+		}
+		w.spare.cut = false
+		w.run(10 * time.Second)
+		w.leads(w.first, 2)
+	}
+}
+
+func TestALeaderThatLosesOnlyItsLANYields(t *testing.T) {
+	w := newWorld(t)
+	w.spare.deaf = true
+	w.run(10 * time.Second)
+	w.leads(w.first, 1)
+	w.first.deaf, w.spare.deaf = true, false
+	w.run(3 * time.Second)
+	w.leads(w.spare, 2)
+}
+
 func TestOnlyThePartnerIsHandedAnything(t *testing.T) {
 	w := newWorld(t)
 	query := envelope.Message{Kind: envelope.LeadQuery, Handover: envelope.Handover{WantsKeys: true}}
@@ -270,7 +352,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},
 	} {
 		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
-		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Leased: true, For: math.MaxInt64}, Handover: h}.Encode()
+		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {
 			t.Errorf("%d bytes: %v", len(body), err)
 		}

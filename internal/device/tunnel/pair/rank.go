@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"time"
 
 	"qmesh/internal/device/tunnel/envelope"
@@ -8,7 +9,7 @@ import (
 
 // A standing is all that decides one member's VRRP priority.
 type standing struct {
-	// able is false if the member is shut out, cannot take the addresses, or is a standby that has not been armed.
+	// able is false if the member is shut out, cannot take the addresses, or is not known to be on the pair's LAN.
 	able    bool
 	standby bool
 	// alone is true if it has no partner that may carry anything.
@@ -26,12 +27,14 @@ type standing struct {
 // The priorities. The holder of the addresses outranks an equal, so they move only to a member in better shape, and never back by themselves.
 const (
 	abstain = 0
+	// orphaned is for a machine whose daemon does not answer. It keeps the addresses if no other wants them, since it may also be the LAN's router.
+	orphaned = 10
 	// outcast is all that a removed member can tell of itself, since nobody speaks to it.
 	outcast = 30
-	lapsed  = 50
-	leased  = 150
-	// These are added: for the gateway, for the holder, and for one that took over, since its partner may return as a holder too.
-	asGateway, asHolder, asSuccessor = 1, 50, 20
+	unfit   = 50
+	fit     = 150
+	// These are added. The last two settle a meeting of two holders as standbyWins does.
+	asGateway, asHolder, asSuccessor, asUsed = 1, 50, 10, 20
 	// sole beats a removed partner that has not heard of its removal.
 	sole = 250
 )
@@ -49,9 +52,9 @@ func (s standing) priority() int {
 	case s.isolated && !s.partnerHeard:
 		return outcast
 	}
-	priority := lapsed
-	if s.own.Leased {
-		priority = leased
+	priority := unfit
+	if s.own.Fit {
+		priority = fit
 	}
 	if !s.standby {
 		priority += asGateway
@@ -62,7 +65,18 @@ func (s standing) priority() int {
 	if s.own.Leads && s.tookOver {
 		priority += asSuccessor
 	}
+	if s.own.Used {
+		priority += asUsed
+	}
 	return priority
+}
+
+// fallback returns the priority for when the daemon stops answering. With no partner, any other contender has been removed.
+func (s standing) fallback() int {
+	if s.alone {
+		return min(s.priority(), outcast+asGateway)
+	}
+	return min(s.priority(), orphaned)
 }
 
 // yields reports whether the partner has the better right. So there is one leader even where a switch or a firewall drops VRRP.
@@ -71,7 +85,7 @@ func (s standing) yields() bool {
 	case s.own.Leads:
 		return !s.carries()
 	case s.partner.Leads:
-		return s.partner.Leased || !s.own.Leased
+		return s.partner.Fit || !s.own.Fit
 	}
 	return s.starting
 }
@@ -87,7 +101,10 @@ func (s standing) carries() bool {
 // announces reports whether this member should keep telling the LAN that the addresses are here. One that
 // has stopped hearing others may be the faulty one, and must not draw the LAN away from its successor.
 func (s standing) announces() bool {
-	mayBeDeaf := s.isolated || !s.partnerHeard && !s.tookOver && !s.alone
+	mayBeDeaf := s.isolated || !s.partnerHeard && !s.tookOver && !s.own.Used
+	if s.alone {
+		mayBeDeaf = s.isolated
+	}
 	return s.own.Leads && s.carries() && !mayBeDeaf
 }
 
@@ -107,17 +124,31 @@ func (s standing) muteAt(now time.Duration) time.Duration {
 // That is enough for a failover, and too little to carry the partner to another LAN.
 const takeoverWithin = 8 * time.Second
 
-// A tenure dates a member's claim.
+// A tenure is the history of a member's claim.
 type tenure struct {
 	since    time.Duration
 	tookOver bool
+	// usedAt is when a packet first came while the partner might have been leading too, or 0.
+	usedAt   time.Duration
+	received uint64
 }
 
-func (t *tenure) follow(holds bool, partner word, now time.Duration) {
+func (t *tenure) follow(holds bool, partner word, received uint64, now time.Duration) {
 	switch {
 	case !holds:
 		*t = tenure{since: now, tookOver: true}
 	case t.since == 0, partner.fresh(now) && !partner.Leads:
 		*t = tenure{since: now + takeoverWithin}
+	case received != t.received:
+		t.usedAt = cmp.Or(t.usedAt, now)
 	}
+	t.received = received
+}
+
+// used leaves out the packets that reach a member in the moment of its return.
+func (t *tenure) used(now time.Duration) bool { return t.usedAt != 0 && now-t.usedAt >= silentAfter }
+
+// unsure reports whether the partner may have been carrying connections that this member has not been told of.
+func (s standing) unsure() bool {
+	return !s.alone && !s.own.Used && (!s.partnerHeard || s.partner.Leads)
 }

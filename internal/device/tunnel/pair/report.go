@@ -11,26 +11,29 @@ import (
 // Orders say what this machine is to do about the shared addresses.
 type Orders struct {
 	Berths []Berth
-	// Priority is VRRP's. With 0 the machine must not have the addresses.
-	Priority int
+	// Priority is VRRP's. With 0 the machine must not have the addresses. Fallback takes its place when the daemon stops answering.
+	Priority, Fallback int
 	// Announce is true while it should send gratuitous ARP for them.
 	Announce bool
+	// Listen is true while it should find out whether it is deaf.
+	Listen bool
 }
 
-// Orders is for a caller that obeys them, and asks again several times a second. isolated says that the daemon has no links.
-func (s *Seat) Orders(isolated bool) Orders {
+// Orders is for a caller that obeys them, and asks again several times a second. isolated says that the daemon has no links,
+// and deaf that nothing comes from the LAN.
+func (s *Seat) Orders(isolated, deaf bool) Orders {
 	now := s.cfg.Clock.Now().Boot
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.polled = now; s.lan.obstacle != "" {
+	if s.polled, s.deaf = now, deaf; s.lan.obstacle != "" {
 		return Orders{}
 	}
 	standing := s.standing
 	standing.isolated = isolated
 	if now-s.ticked >= silentAfter { // the daemon has stood still, and may have lost the addresses
-		standing.own.Leads, standing.own.Leased = false, false
+		standing.own.Leads, standing.own.Fit = false, false
 	}
-	return Orders{s.lan.berths, standing.priority(), standing.announces()}
+	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard}
 }
 
 func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-s.polled < listenFor }
@@ -72,7 +75,7 @@ func (s *Seat) Report() (r Report) {
 		r.Ready = s.standing.able && s.standing.own.Leads != s.standing.partner.Leads && !s.standing.alone
 	}
 	if err := s.arming.unsaved(); err != nil {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("after a restart this standby cannot take over until it has heard its gateway, since what that gave it cannot be saved: %v", err))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("a restart would lose what this machine knows of its pair, since that cannot be saved: %v", err))
 	}
 	return r
 }
@@ -84,14 +87,18 @@ func (s *Seat) trouble(now time.Duration) string {
 		return "nothing moves the shared address on this machine: install keepalived, and run 'sudo systemctl enable --now qmesh-failover' or 'sudo qmesh failover'"
 	case s.lan.obstacle != "":
 		return s.lan.obstacle
+	case s.Astray() && s.partner != nil && s.standing.partner.Leads && s.told.Ready:
+		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
+	case s.Astray() && !s.standing.partnerHeard:
+		return "no partner has proved that this machine is on the clinic's LAN, so it carries nothing: if you know that it is there, run 'sudo qmesh failover --here' and restart the daemon"
+	case s.deaf:
+		return "nothing comes from the LAN: check this machine's cable and its switch"
 	case s.partner == nil:
 		return ""
 	case !s.standing.partnerHeard:
 		return s.partner.Name + " is not answering: check its power, its cable and its daemon"
 	case !s.told.Ready:
 		return s.partner.Name + " is not ready: run 'qmesh status' there"
-	case !s.standing.able:
-		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
 	case s.told.Port != s.cfg.Port:
 		return fmt.Sprintf("%s listens on port %d and this device on %d, while a phone knows only one: give both the same --listen", s.partner.Name, s.told.Port, s.cfg.Port)
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	*filter.Filter
 	Send   Send
 	Phones Phones
+	// Received counts the packets that the gate has let in.
+	Received func() uint64
 	// Dir is the state directory, or empty.
 	Dir  string
 	Port uint16
@@ -53,6 +55,7 @@ type Seat struct {
 	arming  *arming
 	// muteAt is the reading of clock.Time.Boot from which Mute is true, or 0 for never.
 	muteAt atomic.Int64
+	unsure atomic.Bool
 
 	mu sync.Mutex
 	members
@@ -63,6 +66,8 @@ type Seat struct {
 	// told is the rest of the partner's last reply.
 	told   envelope.Handover
 	mirror mirror
+	// deaf is what package failover last said.
+	deaf bool
 	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders.
 	ticked, woke, asked, polled time.Duration
 }
@@ -71,11 +76,24 @@ type Seat struct {
 type members struct {
 	// self and gateway are nil unless the device has shared addresses. partner is nil too if that is shut out.
 	self, gateway, partner *roster.Member
+	// founder is true if this device is the gateway, and not by a promotion.
+	founder bool
 }
 
 // NewSeat returns a Seat that does nothing before Run.
 func NewSeat(cfg Config) *Seat {
-	return &Seat{cfg: cfg, nonce: newNonce(), changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
+	s := &Seat{cfg: cfg, nonce: newNonce(), changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
+	s.mirror.heard = map[netip.Addr]envelope.Phone{}
+	cfg.Gate.SetAstray(s.Astray())
+	return s
+}
+
+// Astray reports whether this device may be on another LAN than its pair's, so that it must not treat any link as its subnets'.
+func (s *Seat) Astray() bool { return s.arming.astray() }
+
+// Unsure reports whether a connection that the gate refuses may be one that the partner carries, so that it must not be reset.
+func (s *Seat) Unsure() bool {
+	return s.unsure.Load()
 }
 
 // ViewChanged must follow each new view. It never blocks.
@@ -105,6 +123,7 @@ func (s *Seat) findMembers() (m members, shutOut bool) {
 		return m, true
 	}
 	m.self, m.gateway = self, v.Roster.Principal(self)
+	m.founder = m.self == m.gateway && !v.Roster.Promoted(v.Self)
 	if partner, ok := v.Roster.Partner(v.Self); ok && policy.Standing(v, now, partner) == "" {
 		m.partner = partner
 	}
@@ -124,24 +143,31 @@ func (s *Seat) tick() (seated bool) {
 		s.standing = standing{}
 		s.muteAt.Store(0)
 		s.mu.Unlock()
-		s.arming.asker.Test(nil)
+		if v := s.cfg.View(); v.Known(v.Self) && v.Leased(now) { // and not just behind with the log
+			s.arming.leave()
+		}
+		s.unsure.Store(false)
+		s.cfg.Gate.SetAstray(s.Astray())
 		return false
 	}
 	if s.ticked == 0 || now.Boot-s.ticked >= silentAfter { // the partner may have taken over meanwhile
 		s.woke = now.Boot
 	}
 	s.ticked = now.Boot
-	s.tenure.follow(found.holds, s.said, now.Boot)
+	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
 	was := s.standing
+	s.arming.check(m, found, s.said.claim(now.Boot).Leads && !was.carries())
+	astray := s.Astray()
+	s.cfg.Gate.SetAstray(astray)
+	own := envelope.Claim{Leads: found.holds && !shutOut && !astray, For: now.Boot - s.tenure.since, Fit: s.cfg.View().Leased(now) && !s.deaf, Used: s.tenure.used(now.Boot)}
 	s.standing = standing{
 		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
 		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
-		own:     envelope.Claim{Leads: found.holds && !shutOut, For: now.Boot - s.tenure.since, Leased: s.cfg.View().Leased(now)},
-		partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
+		own: own, able: !astray && !shutOut && found.obstacle == "", partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
 	}
-	armed := !s.standing.standby || s.standing.alone || s.arming.check(m, found, s.standing.partner.Leads)
-	s.standing.able = armed && !shutOut && found.obstacle == ""
+	s.unsure.Store(s.standing.unsure())
 	if s.Mute() && s.standing.own.Leads && !was.own.Leads { // its handshakes have not left
+		s.mirror.recall(s.cfg.Phones.PhonesHeard())
 		s.cfg.Phones.ForgetPhones()
 	}
 	s.muteAt.Store(int64(s.standing.muteAt(now.Boot)))
@@ -228,7 +254,7 @@ func (s *Seat) Query(from wire.Key, query envelope.Message) {
 }
 
 func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
-	ready := s.standing.able && s.supervised(now)
+	ready := s.standing.able && s.supervised(now) && !s.deaf
 	settled := s.standing.own.Leads || s.standing.partner.Leads
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
