@@ -1,11 +1,13 @@
 package gateways
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func signal(t *testing.T, b *box, s syscall.Signal) {
@@ -173,4 +175,25 @@ func TestAStandbyStartsAlone(t *testing.T) {
 	c.awaitHolding(c.spare, true)
 	rig.StartPing(t, c.phone, c.laptop.Addr)
 	c.laptop.Shell("until ip route get " + scannerAt + " | grep eth1; do sleep 0.05; done")
+}
+
+// The scanner's ARP cache goes on naming a standby that has been withdrawn.
+func TestAWithdrawnStandbyPassesNothingOnInTheClear(t *testing.T) {
+	t.Parallel()
+	c := newClinic(t)
+	c.scanner.Shell("ip route replace 10.52.0.0/14 via 192.168.1.4")
+	c.scanner.Start("ping", "-i0.02", c.records.Addr)
+	rig.WantText(t, c.Prompt("route", "remove", "spare", subnet), "spare no longer stands by for first")
+	c.spare.Await("the pair to end", func(s api.Status) bool { return s.Pair == nil })
+	c.spare.Shell("while grep served state/fence; do sleep 0.05; done")
+	sent := rig.Counter(c.scanner, "output", "ip daddr "+c.records.Addr)
+	ns.Eventually(t, "the scanner's packets", func() error {
+		if leaked := c.strays["left the clinic in the clear"](); leaked > 0 {
+			t.Fatalf("%d packets left the clinic in the clear", leaked)
+		}
+		if n := sent(); n < 20 {
+			return fmt.Errorf("%d have been sent", n)
+		}
+		return nil
+	})
 }

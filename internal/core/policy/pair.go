@@ -134,8 +134,10 @@ func (g *Gate) PartnerNotes(afresh bool, now time.Duration) []Opening {
 func (p *Pass) Mirror(notes []Opening) {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
+	aside := p.standsAside()
 	for _, o := range notes {
-		if key := o.tuple(); !p.gate.ownStack && p.crossesPair(key) {
+		key := o.tuple()
+		if news := aside || p.gate.table.flows[key] == nil && p.gate.table.flows[key.reverse()] == nil; news && !p.gate.ownStack && p.crossesPair(key) {
 			f := o.flow(p.now.Boot)
 			f.mirrored = true
 			p.gate.table.insert(key, f, p.now.Boot)
@@ -157,7 +159,10 @@ func (p *Pass) crossesPair(key tuple) (behind bool) {
 
 // standsAside reports whether this device's partner leads.
 func (p *Pass) standsAside() bool {
-	gateway, _ := p.view.Roster.Member(p.layout.Principal)
+	gateway, ok := p.view.Roster.Member(p.layout.Principal)
+	if !ok {
+		return false
+	}
 	leader, _ := p.leaders.leader(p.view, p.now, gateway)
 	return leader != nil && leader.Key != p.view.Self
 }

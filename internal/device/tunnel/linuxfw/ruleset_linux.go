@@ -306,7 +306,7 @@ func (r ruleset) arrive() []phrase {
 	if !r.Off {
 		rules = append(rules, rule(to.host(r.Address), jump("unwelcome")))
 	}
-	rules = append(rules, rule(from.notIn(fencedSet), accept))
+	rules = append(append(rules, r.fromVacated()...), rule(from.notIn(fencedSet), accept))
 	for _, n := range r.Neighbours {
 		rules = append(rules, rule(from.neighbour(n), accept))
 	}
@@ -432,6 +432,16 @@ func (r ruleset) acceptOwn() []phrase {
 func (r ruleset) sort() []phrase {
 	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
 	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)), rule(to.in(ownSet), jump(stayChain)))
+}
+
+// fromVacated keeps a former gateway from passing its subnet's packets for the mesh on to the LAN's router.
+// It comes before routing, which would redirect the sender there.
+func (r ruleset) fromVacated() (rules []phrase) {
+	for _, hosts := range r.Vacated {
+		elsewhere := append(to.address(), &expr.Range{Op: expr.CmpOpNeq, Register: 1, FromData: hosts.Addr().AsSlice(), ToData: netipx.PrefixLastIP(hosts).AsSlice()})
+		rules = append(rules, rule(from.hosts(hosts), to.in(fencedSet), elsewhere, jump("stray")))
+	}
+	return rules
 }
 
 // staysOnLink marks a packet that leaves by the link that it came by. Old kernels

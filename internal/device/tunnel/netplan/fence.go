@@ -26,6 +26,8 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
+	// Vacated are the Subnets that this device used to serve. Their machines may still send it their packets for the mesh.
+	Vacated []netip.Prefix `json:"vacated,omitempty"`
 	Since   policy.Since   `json:"since,omitzero"`
 	Learned
 }
@@ -77,6 +79,11 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 		if !l.Holds(c.End) && !seen[c.Hosts] {
 			seen[c.Hosts] = true
 			next.Subnets = append(next.Subnets, Subnet{c.Hosts, c.Member.Name})
+		}
+	}
+	for _, hosts := range slices.Concat(f.Vacated, f.Served) {
+		if seen[hosts] && !slices.Contains(next.Served, hosts) {
+			next.Vacated = append(next.Vacated, hosts)
 		}
 	}
 	if f.Since.Device != l.Self || !reflect.DeepEqual(next, f) {

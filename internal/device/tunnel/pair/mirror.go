@@ -15,8 +15,8 @@ import (
 // refreshNotesEvery keeps the partner from forgetting a long connection, whose packets it does not see.
 const refreshNotesEvery = time.Hour
 
-// A mirror keeps the member that does not lead told of who opened each TCP connection, and of where each phone is.
-// The leader offers one batch until a query names it.
+// A mirror keeps the partner told of who opened each TCP connection, and of where each phone is.
+// Each offers one batch until a query names it. One that has just lost the lead may have news too.
 type mirror struct {
 	// follower marks the run of the partner that has been sent everything, at began.
 	follower nonce

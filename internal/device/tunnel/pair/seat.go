@@ -69,7 +69,7 @@ type Seat struct {
 	// deaf is what package failover last said.
 	deaf bool
 	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders.
-	ticked, woke, asked, polled time.Duration
+	ticked, woke, doubted, asked, polled time.Duration
 }
 
 // members are the devices of a pair, as one of them sees it.
@@ -165,8 +165,11 @@ func (s *Seat) tick() (seated bool) {
 		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
 		own: own, able: !astray && !shutOut && found.obstacle == "", partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
 	}
-	s.unsure.Store(s.standing.unsure())
-	if s.Mute() && s.standing.own.Leads && !was.own.Leads { // its handshakes have not left
+	if s.standing.unsure() {
+		s.doubted = now.Boot
+	}
+	s.unsure.Store(s.doubted != 0 && now.Boot-s.doubted < silentAfter) // by when the partner's notes have come
+	if s.Mute() && s.standing.own.Leads && !was.own.Leads {            // its handshakes have not left
 		s.mirror.recall(s.cfg.Phones.PhonesHeard())
 		s.cfg.Phones.ForgetPhones()
 	}
@@ -260,7 +263,7 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
 	case query.Handover.WantsKeys && !s.standing.standby && ready && settled:
 		h.Keys = sealKeys(s.cfg.Phones.GatewayKeys(), s.members)
-	case s.standing.carries():
+	default:
 		h = s.mirror.next(s.cfg, query, now)
 	}
 	h.Ready, h.Port = ready, s.cfg.Port
@@ -279,9 +282,7 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 	if s.standing.standby && h.Keys != nil {
 		s.arming.takeKeys(h.Keys, s.members)
 	}
-	if s.standing.carries() {
-		h.Batch = 0 // so that it is offered again
-	} else if h.Batch != s.told.Batch {
+	if h.Batch != s.told.Batch {
 		s.mirror.take(s.cfg, h)
 	}
 	s.told = h
