@@ -45,7 +45,7 @@ The partner takes no note about its own sockets, and judges each by the rules ag
 
 ## What failed
 
-Each row was found by the stories in `e2e/gateways`, and gives the pause before and after that change alone, from single runs.
+Most rows were found by the stories in `e2e/gateways`. Each gives the pause before and after that change alone, from single runs.
 
 | wrong guess | what happened | fix | before | after |
 |---|---|---|---|---|
@@ -55,12 +55,31 @@ Each row was found by the stories in `e2e/gateways`, and gives the pause before 
 | A machine that wakes should always listen for 3 s | A second fault in that time waited | It stops once it has heard its partner | 2.7 s | 1.8 s |
 | keepalived should repeat gratuitous ARP | A machine that could send but not hear drew the LAN back each second | Only a leader that hears its partner, or took over from it, repeats ARP | 1 ping in 40 answered | 1.7 s |
 | A removed gateway gives the address up | Nobody tells it, so it went on contending, and outranked the next standby | A machine with no links ranks below all that work | | 1.8 s |
+| One call reaches a phone | Its answer went to the machine that had just returned | A call on the LAN is repeated after 0.5 s | 5.1 s | 0.5 s |
+| A leader that answers over the mesh works | With an uplink each, a leader that had lost its LAN kept the standby from taking over | A machine that gets no frame, even when it asks ARP, counts as lapsed | no failover | 3.6 s |
+
+An independent tester (a model) found the last row, and three worse faults: [the wrong LAN](bugs/pair-member-carries-on-the-wrong-lan.md),
+[an idle standby that returns](bugs/idle-standby-takes-the-lead-on-its-return.md), and [a withdrawn one](bugs/withdrawn-standby-forwards-in-the-clear.md).
 
 ## Measurements
 
 `go test ./e2e/gateways -v` prints the longest pause of four pings after each fault.
+These are from five runs of four stories at once on three cores of a busy machine, before the last two rows above were fixed.
+
+| fault | median | worst |
+|---|---|---|
+| the machine dies | 1.8 s | 1.8 s |
+| the same, with VRRP dropped | 1.8 s | 2.0 s |
+| the daemon hangs | 1.8 s | 3.0 s, for a phone. 1.8 s in five more runs with the repeated call |
+| the daemon is killed | 1.8 s | 2.0 s, and 2.6 s in those five more |
+| `qmesh failover` is killed | 1.0 s | 1.1 s |
+| the leader is removed | 0.8 s | 1.3 s |
+| the same, with no uplink | 0.7 s | 1.1 s |
+
+An open TCP connection waits for its next retransmission, which took up to 3.4 s.
 
 ## What is left
 
+- A leader that loses only its LAN, and keeps its carrier, misses the target by 0.6 s.
 - The lead does not move for a failure of only the leader's uplink. Both machines are as a rule behind one router.
 - The standby's thief has the key that the phones know. A key that belongs to the pair would let the gateway keep its own, but phones that are already enrolled would all need a new code.
