@@ -105,6 +105,9 @@ I had concluded above that the hub's own budget gains nothing. It gains most, on
   | as shipped | 18 |
   | vouchers off the panel poll only the panel until their patience ends | 18 |
   | that, and the hub polls whenever its queue is long, and renewals are outside the budget | 6 |
+  | only this: a relay whose devices hold leases backs off to 10 s, where it retried every 2 | 0 |
+  | all of those | 11 |
 
-  None logged the entry. The first two changes are in [experiments/thin-hubs](../experiments/thin-hubs/). What is left to try is renewals that wait by the measured round trip, where they now retry after half a second.
+  Only the fourth logged the entry, in 52 s, and so it also ended before a lease could have run out. The fifth includes it and failed, so it may have been luck.
+  It is the one to repeat. The patches are in [experiments/thin-hubs](../experiments/thin-hubs/).
 - Entries wait while the uplink is thin. In three of eight seeds some site was still fetching them 10 s after the heal, and so missed `recovery`.
