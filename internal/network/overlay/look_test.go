@@ -444,7 +444,7 @@ func TestAVeryLargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
 	hub := w.sites[3][0]
 	hub.off = true
 	ordinary := func(from, to *device, _ Send) bool { return to == hub && !from.border }
-	if n, most := w.count(while, ordinary)*members/len(w.devices), int(while/timing.MemberLook); n < most/2 || n > most {
+	if n, most := w.count(while, ordinary)*members/len(w.devices), 500*int(while/time.Second); n < most/2 || n > most {
 		t.Errorf("all the members would ask it %d times, want up to %d", n, most)
 	}
 }
