@@ -56,6 +56,9 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [inside-one-device](inside-one-device.md) | What does an order cost one daemon, and should the deciding message be short? |
 | [removals-first](removals-first.md) | How does an order get past checks, floods and a full uplink? |
 | [spare-ways](spare-ways.md) | How does a relayed flow outlive its hub, without waiting for a timeout? |
+| [crowds](crowds.md) | How does a whole site ask after one gateway or server without burying it? |
+| [late-packets](late-packets.md) | How does an overloaded daemon deliver nothing late, and a paused one lose nothing? |
+| [floods](floods.md) | How do checks and other members' packets get past a flood? |
 | [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
 | **Routes** | |
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
