@@ -207,8 +207,10 @@ func (n *Node) chores() {
 // removed relays. Barring a key needs no call: every packet is checked against the view.
 func (n *Node) ViewChanged(now time.Duration) {
 	n.begin(now)
-	for _, p := range n.sorted(n.hasBarredRelay) {
-		n.leaveBarred(p)
+	for _, p := range n.sorted(func(p *peer) bool { return n.crossesBarred(p.path) || n.crossesBarred(p.left) }) {
+		if n.leaveBarred(p); p.path != (path{}) {
+			n.resendLeft(p)
+		}
 	}
 	if n.dir.Outdated() {
 		n.review(timing.Settle)

@@ -198,6 +198,9 @@ func (n *Node) adopt(p *peer, r path) {
 	if r == p.path {
 		return
 	}
+	if p.path.relayed() {
+		p.left, p.leftAt = p.path, n.now
+	}
 	if r.udp() || p.path.udp() {
 		p.upgrade = timing.Backoff{}
 	}

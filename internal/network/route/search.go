@@ -321,6 +321,7 @@ func (n *Node) found(p *peer) {
 	}
 	p.search, p.lost, p.lookups = nil, false, 0
 	n.release(p, func(h held) bool { return retried || h.left != p.path })
+	n.resendLeft(p)
 }
 
 // recheck checks the path of every tunnel that is in use, after something has changed at this end.

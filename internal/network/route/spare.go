@@ -30,6 +30,9 @@ type sparing struct {
 	spares   [][]wire.Key
 	spareOf  path
 	sparedAt time.Duration
+	// left is the relayed path that was last given up, at leftAt.
+	left   path
+	leftAt time.Duration
 }
 
 // A Resend asks for the tunnel packets that went to a key Within some time to be sent again.
@@ -180,19 +183,33 @@ func (n *Node) doubts(hub *peer) bool {
 
 // leaveBarred takes p off a path that has a removed relay. What was on its way there is sent again.
 func (n *Node) leaveBarred(p *peer) {
-	if !n.hasBarredRelay(p) {
+	if !n.crossesBarred(p.path) {
 		return
 	}
 	n.chooseSpares(p)
 	n.adopt(p, path{})
 	if p.search = nil; n.now-p.dataAt < timing.Queued {
 		n.seek(p, 0)
-		n.out.Resends = append(n.out.Resends, Resend{p.key, n.timeout(p) + timing.MinTimeout})
+		n.resendLeft(p)
 	}
 }
 
-func (n *Node) hasBarredRelay(p *peer) bool {
-	return slices.ContainsFunc(p.path.through(), func(id packet.ID) bool {
+// resendLeft sends again what went by the path that p has left, if that has a removed relay. The other end may hear of the
+// removal first and move the tunnel, and the spare ways may fail. So the last time is once both the removal and a new path are known.
+func (n *Node) resendLeft(p *peer) {
+	if !n.crossesBarred(p.left) {
+		return
+	}
+	if since := n.now - p.leftAt; since < timing.Queued {
+		n.out.Resends = append(n.out.Resends, Resend{p.key, since + n.timeout(p) + timing.MinTimeout})
+	}
+	if p.path != (path{}) {
+		p.left = path{}
+	}
+}
+
+func (n *Node) crossesBarred(r path) bool {
+	return slices.ContainsFunc(r.through(), func(id packet.ID) bool {
 		relay := n.peers[id]
 		return relay != nil && n.view.IsBarred(relay.key)
 	})

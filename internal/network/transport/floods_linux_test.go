@@ -2,6 +2,7 @@ package transport
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -73,9 +74,10 @@ func TestAFloodDrownsNoOtherSender(t *testing.T) {
 			addr := regular.LocalAddr().(*net.UDPAddr).AddrPort()
 			r := &sluggish{picky: picky{[]Regular{{Addr: addr, Relay: addr, Origin: packet.IDOf(wire.Key{2})}}, make(chan struct{}, 1000), t.Context().Done()}}
 			go socket.Serve(r)
+			random := rand.New(rand.NewPCG(1, 1))
 			flood := func(count int) {
-				for i := range count {
-					_, _ = flooders[i%len(flooders)].Write(c.junk)
+				for range count {
+					_, _ = flooders[random.IntN(len(flooders))].Write(c.junk)
 				}
 			}
 			spilled := func() bool {

@@ -58,3 +58,44 @@ func (h *slowHost) change(edit func(*view.View)) {
 	h.view.Store(&v)
 	h.ViewChanged()
 }
+
+// The end that hears first moves the other off the relay, before that knows why.
+func TestNothingIsLostWhenOneEndHearsOfARemovedRelayFirst(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCrowd(t, seed, 4, 2)
+			a, b := c.hosts[4], c.hosts[6]
+			time.Sleep(30 * time.Second)
+			c.mu.Lock()
+			c.ailing[[2]int{a.index, b.index}], c.ailing[[2]int{b.index, a.index}] = ailment{}, ailment{}
+			c.mu.Unlock()
+			var arrived [250]atomic.Bool
+			b.HandleTunnel(func(run packet.Run) func() {
+				for body := range run.Bodies() {
+					arrived[body[len(body)-1]].Store(true)
+				}
+				return nil
+			})
+			a.change(func(v *view.View) { v.LeaseEnd = time.Hour })
+			var relay wire.Key
+			bar := func(v *view.View) { v.Barred = map[wire.Key]struct{}{relay: {}} }
+			for i := range byte(len(arrived)) {
+				data := append([]byte{4, 0, 0, 0}, bytes.Repeat([]byte{i}, 60)...)
+				a.SendTunnel(packet.Remote{Key: b.key}, data)
+				b.SendTunnel(packet.Remote{Key: a.key}, data)
+				switch time.Sleep(20 * time.Millisecond); i {
+				case 150:
+					relay = a.Route(b.key).Relay
+					b.change(bar)
+				case 165:
+					a.change(bar)
+				}
+			}
+			for i := 140; i < 200; i++ {
+				if !arrived[i].Load() {
+					t.Errorf("seed %d: packet %d is lost", seed, i)
+				}
+			}
+		})
+	}
+}
