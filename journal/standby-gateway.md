@@ -80,6 +80,6 @@ An open TCP connection waits for its next retransmission, which took up to 3.4 s
 
 ## What is left
 
-- A leader that loses only its LAN, and keeps its carrier, misses the target by 0.6 s.
+- A leader that loses only its LAN, and keeps its carrier, misses the target by 0.6 s. Listening on while the partner is silent gained nothing, and the cause is not known.
 - The lead does not move for a failure of only the leader's uplink. Both machines are as a rule behind one router.
 - The standby's thief has the key that the phones know. A key that belongs to the pair would let the gateway keep its own, but phones that are already enrolled would all need a new code.

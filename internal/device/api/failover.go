@@ -10,7 +10,7 @@ type Pair struct {
 	Gateway string `json:"gateway"`
 	// Standby is empty if the gateway has lost it.
 	Standby string `json:"standby,omitempty"`
-	// Leader is the one that carries the subnets and phones.
+	// Leader is the one that carries the subnets and phones, or empty if neither is known to.
 	Leader string       `json:"leader"`
 	Shared []netip.Addr `json:"shared"`
 	// Ready is true if the other would take over now.

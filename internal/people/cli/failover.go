@@ -94,6 +94,9 @@ func addressList(addresses []netip.Addr) string {
 }
 
 func describePair(p *api.Pair) string {
+	if p.Leader == "" {
+		return "no machine is known to lead at " + addressList(p.Shared)
+	}
 	other := p.Standby
 	if p.Leader == p.Standby {
 		other = p.Gateway

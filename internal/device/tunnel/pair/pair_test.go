@@ -270,6 +270,9 @@ func (w *world) refuses(n *node) {
 	if pass := n.filter.Pass(); n.holds || pass.Carries(far.Addr.As4(), scanner.As4()) != policy.ErrAstray {
 		w.t.Error("a machine on another LAN carries the subnet")
 	}
+	if leader := n.seat.Report().Leader; leader != "" {
+		w.t.Errorf("its status says that %s leads", leader)
+	}
 }
 
 func TestAPromotionProvesNoLAN(t *testing.T) {

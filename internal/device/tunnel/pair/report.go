@@ -40,7 +40,7 @@ func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-
 
 // A Report says how this device's pair stands. It is zero if the device has no shared addresses.
 type Report struct {
-	// Standby is empty if there is none that may carry anything.
+	// Standby is empty if there is none that may carry anything, and Leader if neither is known to lead.
 	Gateway, Standby, Leader string
 	Shared                   []netip.Addr
 	// Ready is true if one leads, and the other would take over now.
@@ -62,11 +62,13 @@ func (s *Seat) Report() (r Report) {
 		}
 		return r
 	}
-	r = Report{Gateway: s.gateway.Name, Leader: s.self.Name, Shared: s.gateway.Shared, Mirrored: s.cfg.Gate.Mirrored(now)}
+	r = Report{Gateway: s.gateway.Name, Shared: s.gateway.Shared, Mirrored: s.cfg.Gate.Mirrored(now)}
 	if standby, ok := v.Roster.Standby(s.gateway.Key); ok {
 		r.Standby = standby.Name
 	}
-	if !s.standing.carries() {
+	if s.standing.own.Leads && s.standing.carries() {
+		r.Leader = s.self.Name
+	} else if s.standing.partner.Leads && s.partner != nil {
 		r.Leader = s.partner.Name
 	}
 	if trouble := s.trouble(now); trouble != "" {
