@@ -109,5 +109,5 @@ I had concluded above that the hub's own budget gains nothing. It gains most, on
   | all of those | 11 |
 
   Only the fourth logged the entry, in 52 s, and so it also ended before a lease could have run out. The fifth includes it and failed, so it may have been luck.
-  It is the one to repeat. The patches are in [experiments/thin-hubs](../experiments/thin-hubs/).
+  With 10 gateways on hubs of 100 kbit/s it gained nothing: 8 lapsed with it and 7 without, and the order took 26 and 16 s. The patches are in [experiments/thin-hubs](../experiments/thin-hubs/).
 - Entries wait while the uplink is thin. In three of eight seeds some site was still fetching them 10 s after the heal, and so missed `recovery`.
