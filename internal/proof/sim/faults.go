@@ -183,7 +183,8 @@ func (w *world) loseDisk(n *node) {
 	if n.durable = (&store.Memory{}); n.backup != nil {
 		n.durable = n.backup.Backup()
 	}
-	if n.life%2 == 0 { // the daemon notices a restored directory, but not a snapshot of the machine
+	if (n.index+w.Acts)%2 == 0 { // the daemon notices a restored directory, but not a snapshot of the machine
+		w.seen["noticed restores"]++
 		n.durable.Write(replica.MarkRestored())
 		n.durable.Sync()
 	}
