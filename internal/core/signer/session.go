@@ -204,6 +204,7 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		s.insists = s.insists || item.Reseat && item.asked
+		s.rules.Foresee(item.completes)
 		if item.Outvoted() {
 			s.Press(item)
 			continue
@@ -216,7 +217,6 @@ func (s *Session) Approve(items ...Item) error {
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())
 		}
-		s.rules.Foresee(item.completes)
 		approvals = append(approvals, safety.Approval{Change: c, Reseat: item.Reseat})
 	}
 	s.rules.Approve(approvals, pardons)

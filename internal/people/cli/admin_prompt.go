@@ -26,7 +26,7 @@ func (s *sitting) show(d decision) {
 	for _, item := range d.approve {
 		decided[item.Hash()] = true
 		if item.Outvoted() {
-			writeLine(out, "Vote for %s, which a quorum has approved. Your rejection stands: %s", item.ID, item.Summary)
+			writeLine(out, "Vote for %s, which a quorum has approved. Your rejection stands: %s", item.ID, strings.Join(item.Brief(), "; "))
 			continue
 		}
 		writeLine(out, "Approve %s:", item.ID)

@@ -100,6 +100,9 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no %s in %d runs", what, seen["runs"])
 		}
 	}
+	if noticed, all := seen["noticed restores"], seen["old disks"]; noticed < all/4 || noticed > all*3/4 {
+		t.Errorf("%d of %d old disks were noticed, and not about half", noticed, all)
+	}
 	if seen["recoveries"] < seen["runs"]*3/4 {
 		t.Errorf("only %d of %d runs got as far as landing a new change", seen["recoveries"], seen["runs"])
 	}
@@ -141,9 +144,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestSeedsThatOnceStalled(t *testing.T) {
 	for seed, cause := range map[uint64]string{
-		90008201:       "a decided change may have landed in history that was lost",
-		Landing + 96:   "earlier admins judged the change in the way",
-		Landing + 1047: "two admins wanted different changes beside a seating",
+		90008201:         "a decided change may have landed in history that was lost",
+		Landing + 96:     "earlier admins judged the change in the way",
+		Landing + 156227: "an outvoted admin was shown what a lower quorum cuts off",
+		Landing + 1047:   "two admins wanted different changes beside a seating",
 	} {
 		if r := Run(seed, nil); r.Failure != nil {
 			t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
