@@ -11,7 +11,10 @@ func (d *Daemon) Failover(_ context.Context, deaf bool) (f api.Failover, _ error
 	if d.tunnel == nil {
 		return f, api.ErrNotRunning
 	}
-	orders := d.tunnel.Seat().Orders(len(d.mesh.Peers()) == 0, deaf)
+	orders, known := d.tunnel.Seat().Orders(len(d.mesh.Peers()) == 0, deaf)
+	if !known {
+		return f, api.ErrNotRunning
+	}
 	for _, b := range orders.Berths {
 		f.Addresses = append(f.Addresses, api.SharedAddress{Address: b.Shared, Link: b.Own.Link, Own: b.Own.Addr()})
 	}

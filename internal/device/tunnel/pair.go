@@ -38,7 +38,7 @@ func (t *Tunnel) isHome(link int, hosts netip.Prefix) bool {
 
 // vouchesFor is isHome for a proof, which a machine that may be on the wrong LAN must not give.
 func (t *Tunnel) vouchesFor(link int, hosts netip.Prefix) bool {
-	return !t.seat.Astray() && t.isHome(link, hosts)
+	return t.seat.Vouches() && t.isHome(link, hosts)
 }
 
 // receiveLead needs no lease, so that a pair can move the lead away from a member that has lapsed.

@@ -62,10 +62,16 @@ func newArming(dir string, phones Phones) *arming {
 	return a
 }
 
-func (a *arming) astray() bool {
+// verdict also reports whether the present link has been proved.
+func (a *arming) verdict() (where whereabouts, proved bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.where != home && a.where != unpaired
+	return a.where, a.proved != wire.Key{}
+}
+
+func (a *arming) astray() bool {
+	where, _ := a.verdict()
+	return where != home && where != unpaired
 }
 
 // leave is for a member that is in no pair.

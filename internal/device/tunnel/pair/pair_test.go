@@ -31,6 +31,8 @@ type world struct {
 	first, spare, far *node
 	// noVRRP is true while the LAN drops it.
 	noVRRP bool
+	// pending is true while a question on the LAN has no verdict yet.
+	pending bool
 	// moves counts the times that a machine has taken the address.
 	moves int
 }
@@ -60,6 +62,11 @@ func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys,
 func (*node) PhonesHeard() []envelope.Phone            { return nil }
 func (*node) ForgetPhones()                            {}
 
+func (n *node) orders(isolated, deaf bool) Orders {
+	o, _ := n.seat.Orders(isolated, deaf)
+	return o
+}
+
 func (n *node) onLAN() bool { return !n.cut && !n.elsewhere && !n.deaf }
 
 func (*world) Heard(wire.Key, onlink.Answer) {}
@@ -69,6 +76,8 @@ func (w *world) Test(guesses []onlink.Guess) map[onlink.Guess]onlink.Verdict {
 	for _, g := range guesses {
 		if verdicts[g] = onlink.Unproved; w.first.onLAN() && w.spare.onLAN() {
 			verdicts[g] = onlink.Proved
+		} else if w.pending {
+			verdicts[g] = onlink.Pending
 		}
 	}
 	return verdicts
@@ -153,7 +162,7 @@ func (w *world) run(d time.Duration) {
 
 func (w *world) contend(n, rival *node) {
 	n.seat.tick()
-	n.priority = n.seat.Orders(false, n.deaf).Priority
+	n.priority = n.orders(false, n.deaf).Priority
 	hears := !w.noVRRP && n.onLAN() && rival.onLAN()
 	if n.unopposed++; n.priority == abstain || hears && rival.holds && rival.priority >= n.priority {
 		n.unopposed = 0
@@ -191,7 +200,7 @@ func TestTheLeadMovesWithinThreeSecondsAndNeverBack(t *testing.T) {
 				n.cut = true
 				w.run(3 * time.Second)
 				w.leads(other, 2+i)
-				if n.seat.Orders(false, false).Announce || !other.seat.Orders(false, false).Announce {
+				if n.orders(false, false).Announce || !other.orders(false, false).Announce {
 					t.Error("the successor is not the only one that announces the address")
 				}
 				w.run(outage)
@@ -224,7 +233,7 @@ func TestARemovedLeaderLosesTheAddressUntold(t *testing.T) {
 	if w.leads(w.spare, 2); w.first.holds {
 		t.Error("it keeps the address")
 	}
-	if got := w.first.seat.Orders(true, false).Priority; got >= unfit {
+	if got := w.first.orders(true, false).Priority; got >= unfit {
 		t.Errorf("with no links it has priority %d, and could beat a later standby", got)
 	}
 }
@@ -292,7 +301,12 @@ func TestAGatewayThatReturnsElsewhereCarriesNothing(t *testing.T) {
 	w.run(time.Minute)
 	w.first.cut, w.first.holds, w.first.unopposed, w.first.elsewhere = false, false, 0, true
 	w.boot(w.first)
-	w.run(10 * time.Second)
+	for range 100 {
+		w.pending = w.now-w.first.seat.born < 2*time.Second
+		if w.run(tickEvery); w.first.seat.Vouches() || !w.spare.seat.Vouches() {
+			t.Fatal("the leader is not the only one that proves its LAN")
+		}
+	}
 	if w.spare.seat.Report().Ready {
 		t.Error("the pair is called ready")
 	}

@@ -20,20 +20,20 @@ type Orders struct {
 }
 
 // Orders is for a caller that obeys them, and asks again several times a second. isolated says that the daemon has no links,
-// and deaf that nothing comes from the LAN.
-func (s *Seat) Orders(isolated, deaf bool) Orders {
+// and deaf that nothing comes from the LAN. A daemon that has just started may not know its links yet.
+func (s *Seat) Orders(isolated, deaf bool) (_ Orders, known bool) {
 	now := s.cfg.Clock.Now().Boot
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.polled, s.deaf = now, deaf; s.lan.obstacle != "" {
-		return Orders{}
+	if s.polled, s.deaf = now, deaf; s.self == nil || s.lan.obstacle != "" {
+		return Orders{}, now-s.born >= listenFor
 	}
 	standing := s.standing
 	standing.isolated = isolated
 	if now-s.ticked >= silentAfter { // the daemon has stood still, and may have lost the addresses
 		standing.own.Leads, standing.own.Fit = false, false
 	}
-	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard}
+	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard}, true
 }
 
 func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-s.polled < listenFor }

@@ -52,6 +52,7 @@ type Seat struct {
 	cfg     Config
 	nonce   nonce
 	changed chan struct{}
+	born    time.Duration
 	arming  *arming
 	// muteAt is the reading of clock.Time.Boot from which Mute is true, or 0 for never.
 	muteAt atomic.Int64
@@ -82,7 +83,7 @@ type members struct {
 
 // NewSeat returns a Seat that does nothing before Run.
 func NewSeat(cfg Config) *Seat {
-	s := &Seat{cfg: cfg, nonce: newNonce(), changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
+	s := &Seat{cfg: cfg, nonce: newNonce(), born: cfg.Clock.Now().Boot, changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
 	s.mirror.heard = map[netip.Addr]envelope.Phone{}
 	cfg.Gate.SetAstray(s.Astray())
 	return s
@@ -90,6 +91,21 @@ func NewSeat(cfg Config) *Seat {
 
 // Astray reports whether this device may be on another LAN than its pair's, so that it must not treat any link as its subnets'.
 func (s *Seat) Astray() bool { return s.arming.astray() }
+
+// Vouches reports whether this device may prove its LAN to others, who keep a proof for good. What it has saved is not enough
+// for that while a partner that leads could yet show it to have been moved.
+func (s *Seat) Vouches() bool {
+	now := s.cfg.Clock.Now().Boot
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch where, proved := s.arming.verdict(); {
+	case where != home:
+		return where == unpaired
+	case proved, s.standing.alone:
+		return true
+	}
+	return s.standing.carries() && (s.standing.partnerHeard || now-s.born >= takeoverWithin)
+}
 
 // Unsure reports whether a connection that the gate refuses may be one that the partner carries, so that it must not be reset.
 func (s *Seat) Unsure() bool {
