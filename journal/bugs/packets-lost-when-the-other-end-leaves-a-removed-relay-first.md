@@ -1,4 +1,4 @@
-# Packets were lost when the other end left a removed relay first
+# Packets were lost when the other end left a removed relay first (eased, and still open)
 
 **Found by** a tester on real daemons: in five of ten removals of a hub, one direction of a relayed flow lost 3 to 10 packets.
 
@@ -9,4 +9,6 @@ and its probes move the sender to a new route. The sender later found nothing to
 
 **Cost.** The last half second may be sent twice, and WireGuard drops the copies.
 
-**Test.** `TestNothingIsLostWhenOneEndHearsOfARemovedRelayFirst`. The tester's case did not fail again with or without the fix, so it may have had another cause.
+**Test.** `TestNothingIsLostWhenOneEndHearsOfARemovedRelayFirst`.
+
+**Still open.** On a quiet machine neither build lost a packet. With every daemon stopped for up to 0.1 s at a time, four runs of six lost packets before the fix, and one of six after it. The cause of that one is unknown, and no test shows it.
