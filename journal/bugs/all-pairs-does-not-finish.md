@@ -14,4 +14,6 @@ A third run of a0de3943 did not start, because the first had left its files behi
 **Cause.** Not known. A stopped run prints no report, so there is no verdict on the promises. The fourth release already uses over two thirds of the machine, and a smaller shape
 [collapses once the processors are full](signatures-wait-behind-tunnels-at-an-overloaded-hub.md), so a small rise in cost could be enough. With 228 daemons on 5 cores, two builds of this release lost no probe.
 
-**Next.** Bisect from the fourth release, by the processor time of the scenario's first minute.
+**The first 35 s are sound.** In three runs each, c732a88d and a0de3943 lost none of 195,000 probes. Both used about 1,140 s of processor time, which is nearly all 32 cores.
+
+**Next.** Keep the progress and the record of a stopped run, to see whether the trouble begins with the later tunnels, the rekeys or the removals. Run c732a88d to the end too.
