@@ -78,6 +78,9 @@ These are from five runs of four stories at once on three cores of a busy machin
 
 An open TCP connection waits for its next retransmission, which took up to 3.4 s.
 
+In three runs of the final code, with five stories at once, one hung daemon paused traffic for **11.6 s**. The other machine had returned from an outage a few seconds before.
+The cause is not known. Every other pause in those runs was under 2.1 s.
+
 ## What is left
 
 - A leader that loses only its LAN, and keeps its carrier, misses the target by 0.6 s. Listening on while the partner is silent gained nothing, and the cause is not known.
