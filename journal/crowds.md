@@ -25,6 +25,12 @@ which asked the gateway for its own record, tried relays, and sent eight packets
 
 That took the gateway to 99% delivered, with the worst packet 0.98 s late and the worst cut-off 0.25 s. [Bounded queues](late-packets.md) were in the same build. They drop packets and add no capacity, so the gain is the pace's.
 
+## Later runs
+
+The 99% was one run. A second, on a later build and a busy machine, delivered 89%, which **misses** the 95%, and cut off in 0.23 s.
+A third had a log in format 3, and 12 of the laptops on release 58bc3ff, which keeps its own pace. The gateway kept its lease and cut off in 0.67 s. But it delivered 34%, some of it 7.9 s late,
+and did not recover until it got its processor back. Its queue of checks stood full throughout. I have no profile of that run. My guess is the old laptops' retries and TLS dials, and the late packets may be those that a search sends again, which it keeps for 8 s.
+
 ## A site of 1,000
 
 Being told failed there. The lab starves the gateway just as 1,000 first handshakes arrive, so it told nobody. Every laptop gave it up for lost, forgot it as a neighbour, and called for it by broadcast:
