@@ -16,4 +16,7 @@ A third run of a0de3943 did not start, because the first had left its files behi
 
 **The first 35 s are sound.** In three runs each, c732a88d and a0de3943 lost none of 195,000 probes. Both used about 1,140 s of processor time, which is nearly all 32 cores.
 
+**A tunnel costs no more than it did.** With 310 daemons and all 44,850 tunnels for 60 s, on 10 cores each, the fourth release used 358 s of processor time, c732a88d 364 s and 57959722 362 s.
+They sent 1.15 to 1.16 million packets, and none lost a probe. That is one run each, with no removal or rekey.
+
 **Next.** Keep the progress and the record of a stopped run, to see whether the trouble begins with the later tunnels, the rekeys or the removals. Run c732a88d to the end too.
