@@ -11,10 +11,10 @@ import (
 )
 
 // LatestFormat is the format in which a new log starts, and to which the tools advise switching.
-const LatestFormat = 4
+const LatestFormat = 5
 
 // MaxFormat is the newest format of the log that this build reads.
-const MaxFormat = 4
+const MaxFormat = 5
 
 // ErrOldFormat refuses a change that the log's format cannot hold.
 const ErrOldFormat wire.Refusal = "old-format"
