@@ -48,7 +48,8 @@ type DB struct {
 	fresh     nextStamp
 	renamable string // the stamp that this process last committed, if renaming leaves it its identity
 
-	worn bool // the disk took no write when the file was opened
+	worn  bool // the disk took no write when the file was opened
+	blank bool
 
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
@@ -117,12 +118,16 @@ func (db *DB) load(patience time.Duration) error {
 	} else if err != nil {
 		return err
 	}
+	db.blank = j.bolt == 0 && j.header.End == firstFrame
 	// A disk that refuses must not stop removals, so the first commit tries again, and reports it.
 	db.worn = Worn(j.resolve())
 	turn, err := storedTurn(f)
 	db.committed.Store(turn)
 	return err
 }
+
+// Blank reports whether nothing had ever been committed to the file when it was opened.
+func (db *DB) Blank() bool { return db.blank }
 
 // Rewound reports whether the file has gone back past a commit that this process has read or made.
 func (db *DB) Rewound() bool {

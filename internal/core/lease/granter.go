@@ -89,7 +89,7 @@ func (k *Keeper) file(r *request) {
 
 func (k *Keeper) stepGrants() time.Duration {
 	g, now := &k.granter, k.now.Boot
-	if recovering := k.facts.confirms(k.self) && !k.facts.Recovered; recovering || k.mustering() || !g.changed {
+	if recovering := k.facts.confirms(k.self) && !k.facts.Recovered; recovering || !g.changed {
 		return pace.Never
 	}
 	next := max(g.signed+batchGap, g.heldTill)

@@ -145,7 +145,6 @@ type Keeper struct {
 	holder     holder
 	confirm    confirmer
 	granter    granter
-	muster     muster
 	relay      relay
 	courier    courier
 	saved      record
@@ -170,7 +169,6 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
-	k.muster = muster{level: map[wire.Key]bool{}}
 	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}, engaged: tally{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
@@ -294,7 +292,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.stepRelay()
 	wake := pace.Never
 	if k.facts.counts(k.self) {
-		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
+		wake = min(k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
 	return min(wake, k.stepCheckIn(), k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())

@@ -61,8 +61,8 @@ type Status struct {
 	Ending bool `json:"ending"`
 	// Restored is true while a device with an old disk has yet to catch up.
 	Restored bool `json:"restored,omitempty"`
-	// Muster says what a restored sole voucher waits for, if anything.
-	Muster string `json:"muster,omitempty"`
+	// Unproven is true while a restored voucher seals and grants nothing.
+	Unproven bool `json:"-"`
 	// LogAhead is by how much the newest entry is dated ahead of the vouchers' clocks.
 	LogAhead time.Duration `json:"-"`
 	// Need is M.
@@ -87,7 +87,8 @@ func (k *Keeper) Status(now clock.Time) Status {
 		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now), Restored: k.cfg.Restored && k.holder.lapsed(),
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
-	if s.Muster = k.musterNotice(); v.Leased(now) {
+	s.Unproven = k.forgetful()
+	if v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
 	}
 	if age := now.Boot - max(k.confirm.asOf, k.holder.end-a.Lease); s.Voucher && age < a.Lease {
@@ -101,8 +102,8 @@ const remedy = "restore the uplink, or carry a 'qmesh export' of the gateway to 
 func (s Status) summary() string {
 	left := s.Left.Round(time.Second)
 	switch {
-	case s.Muster != "":
-		return "the lease has lapsed, and after a restore no tunnel is open: " + s.Muster
+	case s.Restored && s.Unproven:
+		return "the lease has lapsed, and after a restore no tunnel is open"
 	case s.Restored:
 		return "the lease has lapsed, and after a restore no tunnel is open: " + remedy
 	case s.State == Lapsed && s.Voucher:

@@ -5,14 +5,14 @@ import (
 	"qmesh/internal/core/view"
 )
 
-// restoredKey marks a disk that may have forgotten removals, until the device's next lease shows that it has caught up.
+// restoredKey marks a disk that may have forgotten removals or votes, until something has shown that the device has caught up.
 const restoredKey = "restored"
 
 // MarkRestored returns what to write, before Open, to a disk that is a copy or was lost.
 func MarkRestored() store.Batch { return store.Batch{LeaseKey: nil, restoredKey: {1}} }
 
 // A restoration follows a device whose disk bore that mark when it was opened.
-type restoration struct{ began, caughtUp bool }
+type restoration struct{ began, leased, dropped bool }
 
 func (r *Replica) readRestoration() error {
 	mark, err := r.Get(restoredKey)
@@ -23,11 +23,21 @@ func (r *Replica) readRestoration() error {
 // holdBack keeps every tunnel of a restored device shut until it has a lease. If it
 // were only lapsed, it would serve a member or a voucher whose removal it has forgotten.
 func (r *Replica) holdBack(v *view.View) {
-	if !r.restoration.began || r.restoration.caughtUp {
+	if !r.restoration.began || r.restoration.leased {
 		return
 	}
-	if v.Restored = v.LeaseEnd == 0; !v.Restored {
-		r.restoration.caughtUp = true
+	v.Restored, r.restoration.leased = v.LeaseEnd == 0, v.LeaseEnd != 0
+	r.dropMark()
+}
+
+// dropMark waits for a lease, and in a sealer for its recovery too, since others may lease it before that.
+func (r *Replica) dropMark() {
+	if r.restoration.leased && !r.restoration.dropped && !r.v.unprovenSealer() {
+		r.restoration.dropped = true
 		r.del(restoredKey)
 	}
+}
+
+func (v *vouching) unprovenSealer() bool {
+	return v.mayLackVotes() && v.r.ledger.Roster().Authority().IsSealer(v.r.self)
 }

@@ -72,10 +72,8 @@ func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 }
 
 // mayLackVotes reports whether the disk is an old one, and nothing since has shown that the device has caught up.
-// A sole sealer recovers on its own word, which shows nothing.
 func (v *vouching) mayLackVotes() bool {
-	briefed := v.recovered && v.alone == wire.Hash{}
-	return v.r.restoration.began && !briefed && (v.keeper == nil || v.keeper.Restored())
+	return v.r.restoration.began && !v.recovered && (v.keeper == nil || v.keeper.Restored())
 }
 
 func (v *vouching) seat(set wire.Hash) *seat {
@@ -106,24 +104,31 @@ func (v *vouching) stepSeats() time.Duration {
 	if err := v.reviewSeats(); err != nil {
 		r.problem(err)
 	}
+	witnesses, endorsed := v.endorsed()
 	for _, s := range v.seats {
+		if endorsed {
+			s.voucher.Endorse(witnesses)
+		}
 		next, err := s.voucher.Step(r.now.Boot)
 		if err = errors.Join(err, s.deliver()); err != nil && wire.Reason(err) != wire.ErrReplayed {
 			r.problem(err)
 		}
 		wake = min(wake, next)
-		v.recovered = v.recovered || s.voucher.Recovered() && s.set.ID == r.ledger.Head().Vouchers().ID
+		if s.voucher.Recovered() && s.set.ID == r.ledger.Head().Vouchers().ID && r.position() >= v.endorsement.parent {
+			v.recovered = true
+		}
 	}
+	r.dropMark()
 	return wake
 }
 
 // noticeOvertaking voids what a sole sealer has earned on its own word, if the log has left its set by an
-// entry that it does not remember sealing, or may have sealed once before. Then its disk is an old one, or the admins have reseated.
+// entry that it does not remember sealing. Then its disk is an old one, or the admins have reseated.
 func (v *vouching) noticeOvertaking() {
 	l := v.r.ledger
 	set, a := l.Pin().Authority.Hash, l.Roster().Authority()
 	left := v.alone != (wire.Hash{}) && v.alone != set
-	if left && v.keeper != nil && (v.sealed != set || v.mayLackVotes()) {
+	if left && v.keeper != nil && v.sealed != set {
 		v.keeper.Overtaken(v.r.now)
 		v.recovered = false
 		v.soon()

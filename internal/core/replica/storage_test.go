@@ -139,7 +139,7 @@ func TestAVoucherRestoredFromWhenItWasAloneDoesNotRenewItself(t *testing.T) {
 	}
 }
 
-func TestARestoredVoucherThatLearnsThatItIsAloneWaitsForItsDevices(t *testing.T) {
+func TestARestoredVoucherThatLearnsThatItIsAloneWaitsForTheAdmins(t *testing.T) {
 	m := newMesh(t, 1, 6)
 	gateways, laptops := m.clinics(1, 6)
 	old, heir, thief := gateways[0], laptops[0], laptops[1]
@@ -158,12 +158,11 @@ func TestARestoredVoucherThatLearnsThatItIsAloneWaitsForItsDevices(t *testing.T)
 	}
 	m.isolate(m.devices...)
 	m.link(heir, append(laptops[2:], old)...)
-	m.await("it has a lease", 5*time.Second, heir.leased)
+	heir.awaitsTheAdmins()
 }
 
-func TestARestoredSoleVoucherResumesOnTheWordOfAllDevicesOrOfTheAdmins(t *testing.T) {
+func TestARestoredSoleVoucherResumesOnlyOnTheWordOfTheAdmins(t *testing.T) {
 	for name, word := range map[string]func(m *mesh, g *device, laptops []*device){
-		"devices": func(m *mesh, g *device, laptops []*device) { m.isolate(g, laptops[0], laptops[1], laptops[2]) },
 		"admins": func(m *mesh, g *device, _ []*device) {
 			g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
 		},
@@ -176,10 +175,9 @@ func TestARestoredSoleVoucherResumesOnTheWordOfAllDevicesOrOfTheAdmins(t *testin
 			m := newMesh(t, 1, 4)
 			gateways, laptops := m.clinics(1, 4)
 			g := gateways[0]
-			m.isolate(g, laptops[0], laptops[1])
 			g.restore(g.disk.Backup())
-			if m.run(time.Minute, g.leased) || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), laptops[2].name) {
-				t.Fatalf("with two devices of three, leased is %t, and it warns %q", g.leased(), g.VoucherWarnings(g.time()))
+			if m.run(time.Minute, g.leased) || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "quorum of admins") {
+				t.Fatalf("with every device as old as itself, leased is %t, and it warns %q", g.leased(), g.VoucherWarnings(g.time()))
 			}
 			word(m, g, laptops)
 			m.await("it has a lease", 5*time.Second, g.leased)
@@ -231,9 +229,8 @@ func TestVotesThatToolsSendAgainDoNotWakeASoleVoucher(t *testing.T) {
 			m.isolate(g)
 			g.restore(g.disk.Backup())
 			send(g, chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
-			m.await("the entry is accepted", time.Minute, func() bool { _, ok := g.view.Roster.ByName("new"); return ok })
-			if m.run(time.Minute, g.leased) {
-				t.Error("it has a lease on old votes")
+			if m.run(time.Minute, g.leased) || g.view.Position > 0 {
+				t.Error("it has sealed, or has a lease, on old votes")
 			}
 		})
 	}
@@ -249,9 +246,8 @@ func TestVotesFromBeforeARestoreDoNotWakeASoleVoucher(t *testing.T) {
 	m.run(time.Second, nil)
 	g.restore(g.disk.Backup())
 	g.take(records(m.org.Vote(entry, admins[0])))
-	m.await("the entry is accepted", time.Minute, func() bool { _, ok := g.view.Roster.ByName("new"); return ok })
-	if m.run(time.Minute, g.leased) {
-		t.Error("it has a lease on the word of one admin")
+	if m.run(time.Minute, g.leased) || g.view.Position > 0 {
+		t.Error("it has sealed, or has a lease, on the word of one admin")
 	}
 }
 
@@ -440,7 +436,7 @@ func TestASiteThatIsRestoredTogetherDoesNotVouchForItself(t *testing.T) {
 
 	m.isolate(stolen)
 	m.link(g, away)
-	m.await("it has a lease once every member has answered", time.Minute, g.leased)
+	g.awaitsTheAdmins()
 	if !g.view.IsBarred(stolen.key) {
 		t.Error("it has a lease, and lacks the removal")
 	}

@@ -7,7 +7,6 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/receipt"
@@ -64,57 +63,11 @@ type vouching struct {
 	published view.View
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
 	alone, sealed wire.Hash
-	// endorsers holds, by entry, the admins who have voted at this restored device since it started.
-	endorsers map[wire.Hash][]wire.Key
-	started   time.Duration
-	// endorsed is the position of a saved entry that only they have signed, until its parent is accepted.
-	// The entry itself need not be, since a disk that takes no writes cannot seal it.
-	endorsed uint64
-}
-
-// countEndorsements takes the news of a local command. Votes that the disk held, or that a peer brought, may be older than what it has forgotten.
-func (v *vouching) countEndorsements(news chain.News) {
-	if v.keeper == nil || !v.keeper.Restored() {
-		return
-	}
-	votes := slices.Clone(news.Fresh.Votes)
-	for _, record := range news.Fresh.Records {
-		votes = append(votes, record.Votes...)
-	}
-	// A command is one admin's, and its tool also sends old votes that the device lacks: others', and its own.
-	votes = slices.DeleteFunc(votes, v.castBeforeTheStart)
-	for _, vote := range votes {
-		anothers := func(other chain.Vote) bool { return other.Entry == vote.Entry && other.Admin != vote.Admin }
-		if admins := v.endorsers[vote.Entry]; !slices.Contains(admins, vote.Admin) && !slices.ContainsFunc(votes, anothers) {
-			v.endorsers[vote.Entry] = append(admins, vote.Admin)
-		}
-	}
-	for _, n := range news.Saved {
-		old := func(vote chain.Vote) bool { return !slices.Contains(v.endorsers[n.Hash], vote.Admin) }
-		if !slices.ContainsFunc(n.Votes, old) {
-			v.endorsed = n.Header.Position
-		}
-	}
-}
-
-func (v *vouching) passOnEndorsement() {
-	if v.endorsed > 0 && v.r.position()+1 >= v.endorsed {
-		v.endorsed = 0
-		v.keeper.Endorsed()
-	}
-}
-
-// castBeforeTheStart goes by the time that a vote states, if any. A local command reads this machine's
-// clock, so a vote from the future is an old one on a machine whose clock has gone back.
-func (v *vouching) castBeforeTheStart(vote chain.Vote) bool {
-	const phonesLead = time.Minute
-	cast, now := vote.Time(), v.r.now
-	age := now.Wall.Truncate(time.Second).Sub(cast)
-	return !cast.IsZero() && (age > now.Boot-v.started+time.Second || age < -phonesLead)
+	endorsement   endorsement
 }
 
 func openVouching(r *Replica, now clock.Time) error {
-	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), started: now.Boot, endorsers: map[wire.Hash][]wire.Key{}}
+	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: endorsement{started: now.Boot, here: map[wire.Hash][]wire.Key{}}}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
@@ -129,7 +82,6 @@ func (v *vouching) refresh() error {
 		return nil
 	}
 	v.noticeOvertaking()
-	defer v.passOnEndorsement()
 	barred, unlogged, stuck := l.BarredKeys(), l.Unlogged(), l.NeedsUpgrade() != 0
 	moved := told.head != l.Head().Hash || !slices.Equal(told.barred, barred)
 	if !moved && slices.Equal(told.unlogged, unlogged) && told.recovered == v.recovered && told.stuck == stuck {
@@ -301,7 +253,7 @@ func (r *Replica) VoucherWarnings(now clock.Time) []string {
 	if r.v.keeper == nil || r.isBarred(r.self) {
 		return nil
 	}
-	warnings := append(r.Lease(now).Warnings(), r.v.sealWarnings(now)...)
+	warnings := slices.Concat(r.Lease(now).Warnings(), r.v.unprovenWarnings(), r.v.sealWarnings(now))
 	removed := func(key wire.Key) bool {
 		_, gone := r.ledger.Roster().Removed(key)
 		return gone

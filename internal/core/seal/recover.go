@@ -14,19 +14,26 @@ const recoveryLimit = 2 * time.Second
 // hurries only if it is on the panel, or has an entry to vote on or a lease to grant.
 type recovery struct {
 	done bool
+	// proof is how many others must answer before this voucher answers any, since its own disk is an old one.
+	proof int
 	// turn is the next to poll at leisure, at due.
 	turn int
 	due  time.Duration
 }
 
 func (v *Voucher) recover(now time.Duration) time.Duration {
-	r, missing := &v.recovery, Witnesses(len(v.cfg.Set.Keys), v.cfg.Set.Q, v.cfg.Restored)
+	r, heard := &v.recovery, 0
 	for _, key := range v.others {
 		if !v.unheard(key) {
-			missing--
+			heard++
 		}
 	}
-	if r.done = missing <= 0; r.done {
+	if heard >= r.proof {
+		r.proof = 0
+	}
+	missing := max(v.cfg.Set.Q-1, r.proof) - heard
+	r.done = missing <= 0
+	if r.done || len(v.others) == 0 {
 		return pace.Never
 	}
 	if _, busy := v.best(); !busy && !v.cfg.Host.Granting() && !v.onPanel() {
@@ -40,12 +47,16 @@ func (v *Voucher) recover(now time.Duration) time.Duration {
 
 // Witnesses is how many others a recovery must hear from. They make a quorum with the voucher. If it was
 // restored, they must also include one of every quorum that it was in, which of three takes both.
+// A restored sole voucher needs more than there are, so only Endorse ends its wait.
 func Witnesses(sealers, q int, restored bool) int {
 	if !restored {
 		return q - 1
 	}
-	return max(q-1, min(sealers-q+1, sealers-1))
+	return max(q-1, sealers-q+1)
 }
+
+// Endorse says that something else has shown the log to be current, so that a restored voucher needs only so many witnesses of that.
+func (v *Voucher) Endorse(witnesses int) { v.recovery.proof = min(v.recovery.proof, witnesses) }
 
 // stroll polls one voucher at a time, so slowly that the whole mesh polls at most 200 a second.
 func (v *Voucher) stroll(now time.Duration) time.Duration {

@@ -77,7 +77,7 @@ func (v *Voucher) Receive(now time.Duration, from wire.Key, r *Report) error {
 	}
 	v.count(from, chain.Echo, r.Echo)
 	v.count(from, chain.Commit, r.Commit)
-	if r.Poll != nil {
+	if r.Poll != nil && v.recovery.proof == 0 { // an old disk is no witness
 		v.answer(from, p, r)
 	}
 	// Entries and seals normally come by gossip. A poll means that this is taking too long.

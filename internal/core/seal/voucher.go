@@ -102,6 +102,9 @@ func Open(cfg Config) (*Voucher, error) {
 	for _, key := range v.others {
 		v.peers[key] = &peer{}
 	}
+	if cfg.Restored {
+		v.recovery.proof = Witnesses(len(cfg.Set.Keys), cfg.Set.Q, true)
+	}
 	return v, nil
 }
 

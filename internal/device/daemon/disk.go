@@ -25,7 +25,7 @@ type diskState struct {
 	syncAt          time.Duration // when to start the next sync
 	err             error         // of the last attempt
 	changed         chan struct{} // closed and replaced after each attempt
-	lost            bool          // the database was missing at the start
+	lost            bool          // the database was missing or blank at the start
 	file            fs.FileInfo   // the one that was opened
 	origin          store.Origin  // at the start
 	stamped         *view.View    // the replica's, as of the last Restamp
@@ -33,14 +33,12 @@ type diskState struct {
 
 func (d *Daemon) openDisk(patience time.Duration) (err error) {
 	name := filepath.Join(d.cfg.Dir, store.DatabaseFile)
-	if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
-		d.disk.lost = !d.cfg.fresh
-	}
 	d.disk.syncAt = replica.Never
 	if d.db, err = store.Open(name, patience, d.synced); err != nil {
 		return err
 	}
 	d.closers = append(d.closers, d.db)
+	d.disk.lost = d.db.Blank() && !d.cfg.fresh                     // the mark is in the first commit, so no crash leaves a file with neither
 	store.RemoveLeftovers(filepath.Join(d.cfg.Dir, addressesFile)) // only the holder of the database writes it
 	if d.disk.file, err = os.Stat(name); err == nil {
 		err = d.checkOrigin(name)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -93,8 +94,9 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 }
 
 // create makes the database with the identity, so that a missing one later means a loss.
+// It then stamps the database where it will stay, so that a backup from before the first start is a copy like any other.
 func create(dir string, id store.Identity, log []byte) error {
-	return id.Install(dir, func(stage string) error {
+	err := id.Install(dir, func(stage string) error {
 		d, err := open(Config{Dir: stage, fresh: true}, diskPatience)
 		if err != nil {
 			return err
@@ -104,4 +106,15 @@ func create(dir string, id store.Identity, log []byte) error {
 		}
 		return errors.Join(err, d.Close())
 	})
+	if err != nil {
+		return err
+	}
+	db, err := store.Open(filepath.Join(dir, store.DatabaseFile), 0, func(uint64, error) {})
+	if errors.Is(err, store.ErrBusy) { // a service that waited for the identity has started, and stamps it
+		return nil
+	} else if err != nil {
+		return err
+	}
+	db.Restamp()
+	return db.Close()
 }

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/seal"
+)
+
+// An endorsement is the admins' word that a restored voucher's log is current, for when too few other vouchers can give theirs.
+// Devices cannot: they may all be as old, and the one that answers last may be the stolen one.
+//
+// A quorum that votes after the restore shares an admin with the quorum of every entry that the disk has lost.
+// That admin's tool either refuses, having seen the entry accepted, or sends its vote again, which makes the entry a rival.
+type endorsement struct {
+	started time.Duration
+	// here holds, by entry, the admins who have voted at this device since then.
+	here map[wire.Hash][]wire.Key
+	// given is set by the first entry that endorses the log, and alone by one that needs no voucher's word beside it.
+	given, alone bool
+	// parent is the position that the log must reach before any grant. The entry
+	// itself need not be accepted, since a disk that takes no writes cannot seal it.
+	parent uint64
+}
+
+// countEndorsements takes the news of a local command.
+func (v *vouching) countEndorsements(news chain.News) {
+	if !v.mayLackVotes() {
+		return
+	}
+	votes := slices.Clone(news.Fresh.Votes)
+	for _, record := range news.Fresh.Records {
+		votes = append(votes, record.Votes...)
+	}
+	// A command is one admin's, and its tool also sends old votes that the device lacks: others', and its own.
+	votes = lists.Filter(votes, func(vote chain.Vote) bool { return vote.Time().IsZero() || v.castSinceTheStart(vote) })
+	for _, vote := range votes {
+		anothers := func(other chain.Vote) bool { return other.Entry == vote.Entry && other.Admin != vote.Admin }
+		if !v.castHere(vote) && !slices.ContainsFunc(votes, anothers) {
+			v.endorsement.here[vote.Entry] = append(v.endorsement.here[vote.Entry], vote.Admin)
+		}
+	}
+	v.soon()
+}
+
+func (v *vouching) castHere(vote chain.Vote) bool {
+	return slices.Contains(v.endorsement.here[vote.Entry], vote.Admin)
+}
+
+// castSinceTheStart goes by the second that a vote states. A vote from the future is an old one on a machine whose clock has gone back.
+func (v *vouching) castSinceTheStart(vote chain.Vote) bool {
+	const phonesLead = time.Minute
+	cast, now := vote.Time(), v.r.now
+	start := now.Wall.Add(v.endorsement.started - now.Boot).Truncate(time.Second)
+	return !cast.Before(start) && !cast.After(now.Wall.Add(phonesLead))
+}
+
+// endorsed returns how many other vouchers must still show that the log is current, if that is fewer than usual after a restore.
+// Only clocks tell that votes which were cast elsewhere are new, so those need one. A reseat has given up on the other vouchers.
+func (v *vouching) endorsed() (witnesses int, ok bool) {
+	e, l := &v.endorsement, v.r.ledger
+	if !v.mayLackVotes() || e.alone || len(v.seats) == 0 {
+		return 0, true
+	}
+	for _, n := range l.Nodes() {
+		ballot, sealable := l.Ballot(n)
+		if !sealable || !lists.Every(n.Votes, v.fresh) {
+			continue
+		}
+		reseats := ballot.Set != l.Head().Vouchers().ID
+		if !reseats && v.rival(n) != nil {
+			continue
+		}
+		e.given, e.parent = true, n.Header.Position-1
+		e.alone = reseats || lists.Every(n.Votes, v.castHere)
+		if e.alone {
+			return 0, true
+		}
+	}
+	return 1, e.given
+}
+
+func (v *vouching) fresh(vote chain.Vote) bool { return v.castHere(vote) || v.castSinceTheStart(vote) }
+
+// rival returns an entry that n passes over, and that may have been sealed before the restore:
+// its old votes make a quorum with the admins who have not voted since.
+func (v *vouching) rival(n *chain.Node) *chain.Node {
+	l, present := v.r.ledger, map[wire.Key]bool{}
+	for _, other := range l.Nodes() {
+		for _, vote := range lists.Filter(other.Votes, v.fresh) {
+			present[vote.Admin] = true
+		}
+	}
+	absent := len(l.Roster().Authority().Admins) - len(present)
+	for _, other := range l.Nodes() {
+		old := lists.Filter(other.Votes, func(vote chain.Vote) bool { return present[vote.Admin] && !v.fresh(vote) })
+		if other != n && !l.Extends(n.Ref(), other.Ref()) && len(old)+absent >= other.Needs() {
+			return other
+		}
+	}
+	return nil
+}
+
+// unprovenWarnings says what a restored sealer waits for.
+func (v *vouching) unprovenWarnings() []string {
+	if !v.unprovenSealer() || v.endorsement.alone {
+		return nil
+	}
+	const sign = "a whole quorum of admins signs one new change at this device while it runs, such as 'qmesh rotate'; first switch on every device that may hold a newer log"
+	l := v.r.ledger
+	warnings := []string{"this is the only voucher that its restored disk knows of, so it seals nothing and grants no lease until " + sign}
+	if set := l.Head().Vouchers(); len(set.Keys) > 1 {
+		warnings[0] = fmt.Sprintf("this voucher waits to hear from %d of the others, and restored ones do not count; if too few have kept their disks, it waits until %s",
+			seal.Witnesses(len(set.Keys), set.Q, true), sign)
+	}
+	for _, n := range l.Nodes() {
+		if v.endorsement.given || !n.Saved || !lists.Every(n.Votes, v.fresh) {
+			continue
+		}
+		if lost := v.rival(n); lost != nil {
+			return append(warnings, fmt.Sprintf("the admins have signed, but another entry may have been accepted at position %d before the restore; "+
+				"connect a device that holds the newer log, or have the other admins sign a change here too, or run 'qmesh reseat' here", lost.Header.Position))
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,84 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+)
+
+// awaitsTheAdmins checks that a restored voucher has no lease until a quorum has signed at it.
+func (d *device) awaitsTheAdmins() {
+	m := d.m
+	if m.Helper(); m.run(time.Minute, d.leased) {
+		m.Fatal("it has a lease before the admins have signed")
+	}
+	d.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), d.time().Wall)
+	m.await("it has a lease", 10*time.Second, d.leased)
+}
+
+func TestVouchersThatAreRestoredTogetherWaitForTheAdmins(t *testing.T) {
+	for _, c := range []struct{ restored, of int }{{2, 2}, {2, 3}, {3, 3}, {3, 4}, {7, 7}} {
+		t.Run(fmt.Sprint(c.restored, " of ", c.of), func(t *testing.T) {
+			m := newMesh(t, c.of, 2)
+			gateways, _ := m.clinics(c.of, 1)
+			for _, g := range gateways[:c.restored] {
+				g.restore(g.disk.Backup())
+			}
+			m.link(gateways[0], gateways[1:]...)
+			gateways[0].awaitsTheAdmins()
+			m.await("all seal and renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
+		})
+	}
+}
+
+func TestAQuorumDoesNotEndorseALogThatMayLackASealedEntry(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	vote := func(n *chain.Node, cast time.Time, admins ...wire.Signer) {
+		for _, admin := range admins {
+			v, err := chain.SignVote(m.org.Scope, admin, n.Header, []wire.Hash{chain.TimeMark(cast.Unix())})
+			if err != nil {
+				t.Fatal(err)
+			}
+			g.take(records(chain.Record{Entry: n.Entry, Votes: []chain.Vote{v}}))
+		}
+	}
+	admins, lost := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
+	fresh := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("new"))}})
+	vote(lost, g.time().Wall.Add(-time.Hour), admins[0])
+	vote(fresh, g.time().Wall, admins[:5]...)
+	if m.run(time.Minute, g.leased) || g.view.Position > 0 || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "another entry") {
+		t.Fatalf("the four absent admins may have saved the other entry, and it is at %d and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
+	}
+	vote(chaintest.Child(fresh, m.org.Add(newcomer("newer"))), g.time().Wall, admins[5])
+	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
+}
+
+func TestARestoredVoucherThatOthersLeaseStaysUnprovenThroughARestart(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	gateways, _ := m.clinics(3, 1)
+	g := gateways[0]
+	m.tamper = func(_, to *device, body []byte) []byte {
+		kind, payload, _ := replica.Unframe(body)
+		if message, _ := wire.Decode[replica.VoucherMessage](payload); to == g && kind == replica.KindVoucher && message.Seal != nil {
+			return nil
+		}
+		return body
+	}
+	g.restore(g.disk.Backup())
+	m.link(g, gateways[1:]...)
+	m.await("it has a lease", time.Minute, g.leased)
+	m.run(2*time.Second, nil)
+	if m.restart(g); !slices.Contains(g.Recovering(g.time()), g.key) {
+		t.Error("it has forgotten that it may lack votes")
+	}
+}
