@@ -21,8 +21,16 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 // Continue is Apply for the rest of an entry, whose earlier changes have made r.
 // A change of admins is measured from judges, the admins who sign that entry.
 func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, problems []error) {
-	d := draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget, ends: map[Expiry]int{}}
+	return r.newDraft().applyAll(judges, changes)
+}
+
+func (r *Roster) newDraft() *draft {
+	d := &draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget, ends: map[Expiry]int{}}
 	d.settings.Pools, d.recent, d.edited = slices.Clone(d.settings.Pools), nil, map[string]Network{}
+	return d
+}
+
+func (d *draft) applyAll(judges *Authority, changes []Change) (next *Roster, problems []error) {
 	skipped := Cancelled(changes)
 	for d.change = range changes {
 		if skipped[d.change] {
@@ -31,7 +39,7 @@ func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, p
 			d.apply(&changes[d.change], judges)
 		}
 	}
-	d.giveAliases(r)
+	d.giveAliases(d.parent)
 	d.boundSealers()
 	d.settings.Authority = new(d.authority)
 	d.commit()

@@ -187,6 +187,21 @@ func (c *Change) Names() []wire.Key {
 	return slices.DeleteFunc(keys, func(key wire.Key) bool { return key == wire.Key{} })
 }
 
+// Concerns returns every device that c names, in any of its parts.
+func (c *Change) Concerns() []wire.Key {
+	keys := slices.Concat(c.Names(), c.Subjects(), c.DropVouchers)
+	for _, e := range c.Networks {
+		rules := slices.Concat(e.Allow, e.Revoke)
+		if e.Rules != nil {
+			rules = append(rules, *e.Rules...)
+		}
+		for _, rule := range rules {
+			keys = append(keys, rule.From.Device, rule.To.Device)
+		}
+	}
+	return slices.DeleteFunc(keys, func(key wire.Key) bool { return key == wire.Key{} })
+}
+
 // Needs reports whether another change adds a device that c Names.
 func (c *Change) Needs(other Change) bool {
 	names := c.Names()

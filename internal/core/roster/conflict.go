@@ -160,7 +160,7 @@ func (r *Roster) claims(c *Change) map[string]bool {
 			claim(slices.Contains(e.Untag, tag), "tag", e.Key, tag)
 		}
 	}
-	for _, key := range c.revoked() {
+	for _, key := range c.Revoked() {
 		claim(true, "delegate", key)
 	}
 	for _, key := range c.AddVouchers {

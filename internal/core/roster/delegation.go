@@ -90,9 +90,9 @@ func (r *Roster) Unspent(u Uses) bool {
 	})
 }
 
-// revoked returns the keys whose present delegations a change ends. A grant ends any before it,
+// Revoked returns the keys whose present delegations a change ends. A grant ends any before it,
 // so of two concurrent grants to one key neither holds, in either order.
-func (c *Change) revoked() []wire.Key {
+func (c *Change) Revoked() []wire.Key {
 	if c.Delegate == nil {
 		return c.Revoke
 	}
@@ -101,14 +101,14 @@ func (c *Change) revoked() []wire.Key {
 
 // delegation leaves out a grant that a concurrent change revokes.
 func (m *merge) delegation(c *Change) {
-	if c.Delegate != nil && m.anyRival(func(p *Change) bool { return slices.Contains(p.Revoke, c.Delegate.Key) }) {
+	if c.Delegate != nil && m.about(c.Delegate.Key, delegateTopic).anyRival(func(p *Change) bool { return slices.Contains(p.Revoke, c.Delegate.Key) }) {
 		m.note("delegation", Change{Delegate: c.Delegate}, m.overruled())
-		c.Revoke, c.Delegate = c.revoked(), nil
+		c.Revoke, c.Delegate = c.Revoked(), nil
 	}
 }
 
 func (d *draft) changeDelegations(c, written *Change) error {
-	if revoked := lists.Set(c.revoked()); len(revoked) > 0 {
+	if revoked := lists.Set(c.Revoked()); len(revoked) > 0 {
 		d.settings.Delegations = lists.Filter(d.settings.Delegations, func(g Delegation) bool { return !revoked[g.Key] })
 	}
 	if c.Delegate == nil {

@@ -16,6 +16,11 @@ const LatestFormat = 5
 // MaxFormat is the newest format of the log that this build reads.
 const MaxFormat = 5
 
+// MergeFormat is the first format in which no bulk edit alters what an unrelated change does, and no restriction is dropped.
+const MergeFormat = 5
+
+func (r *Roster) mergesExactly() bool { return r.trial || r.Format() >= MergeFormat }
+
 // ErrOldFormat refuses a change that the log's format cannot hold.
 const ErrOldFormat wire.Refusal = "old-format"
 

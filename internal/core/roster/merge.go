@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -33,6 +34,7 @@ const (
 var (
 	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; wait until that is saved, or reject it, and propose this afresh", ErrOverruled)
 	errForgotten = fmt.Errorf("%w: too much has been taken away since this was proposed to tell what it would give back; propose it afresh once what waits is accepted", ErrOverruled)
+	errManyEdits = fmt.Errorf("%w: too many changes of rules in one entry", ErrLimit)
 	errOverrules = fmt.Errorf("%w: it cancels what a change that waited at the same time allowed", ErrOverrules)
 )
 
@@ -63,7 +65,7 @@ func (r *Roster) Revision() uint64 {
 func (c *Change) Merges() bool {
 	editsRules := slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.EditsRules() })
 	addsPhone := slices.ContainsFunc(c.Add, func(m Member) bool { return m.Phone() }) // whose gateway may be replaced
-	return editsRules || addsPhone || len(c.Edit)+len(c.AddVouchers)+len(c.AddAdmins) > 0 || precedentOf(c).items() > 0
+	return editsRules || addsPhone || len(c.Edit)+len(c.AddVouchers)+len(c.AddAdmins) > 0 || precedentOf(c, true).items() > 0
 }
 
 // UndoNonce is the nonce of the change that undoes the one with an id.
@@ -76,32 +78,44 @@ func UndoNonce(id wire.Hash) [8]byte {
 type merge struct {
 	*draft
 	seen uint64
-	// rivals holds the precedents of the concurrent changes, oldest first. The last has the roster's revision.
-	rivals []*Change
-	// forgotten means that the roster no longer holds them all.
+	// rivals holds the precedents of the concurrent changes, oldest first.
+	rivals []rival
+	// blind stands for those that the roster no longer holds. Forgotten means that it hides the matter in hand.
+	blind     blindSpot
 	forgotten bool
+	// guessed means that some part of the change could not be compared with all its rivals.
+	guessed *bool
+}
+
+// A rival is a precedent, with the revision that it made.
+type rival struct {
+	*Change
+	revision uint64
+	// edits, in byMember, holds those of one member.
+	edits []MemberEdit
 }
 
 // merge returns what is left of c beside the concurrent changes that landed
 // first, with its edits to rules done, and makes it a precedent for those to come.
 func (d *draft) merge(c *Change) *Change {
-	m, written := merge{draft: d, seen: c.Seen}, c
+	m, written := merge{draft: d, seen: c.Seen, guessed: new(bool)}, c
 	if c.Seen > 0 {
 		m.findRivals(c)
-		c = d.forward(c)
+		c = d.Forward(c)
 	}
-	rest, precedent := *c, precedentOf(c)
+	rest, precedent := *c, precedentOf(c, d.mergesExactly())
 	for i, edit := range c.Networks {
 		if edit.EditsRules() {
-			precedent.Networks = append(precedent.Networks, m.editRules(&c.Networks[i]))
+			precedent.Networks = append(precedent.Networks, m.on(rulesTopic(edit.Name)).editRules(&c.Networks[i]))
 		}
 	}
 	if c.Seen == 0 {
 		return c
 	}
 	rest.Edit = slices.Clone(c.Edit)
-	for i := range rest.Edit {
-		m.member(&rest.Edit[i])
+	of := m.byMember()
+	for i, e := range rest.Edit {
+		of(e.Key).member(&rest.Edit[i])
 	}
 	m.authority(&rest)
 	m.delegation(&rest)
@@ -120,13 +134,15 @@ func (m *merge) findRivals(c *Change) {
 		s.Precedents[i] = &Change{} // c undoes it
 	}
 	unseen, held := s.Revision-min(c.Seen-1, s.Revision), uint64(len(s.Precedents))
-	m.rivals, m.forgotten = s.Precedents[held-min(unseen, held):], unseen > held
-	followed := nonces(c.Follows)
-	m.rivals = slices.Clone(m.rivals)
-	for i, p := range m.rivals {
+	known := min(unseen, held)
+	m.blind = m.blindSpotOf(unseen - known)
+	followed, revision := nonces(c.Follows), s.Revision-known
+	for _, p := range s.Precedents[held-known:] {
 		if m.among(p, followed) || p.FirstLogged > 0 && p.FirstLogged <= c.Base {
-			m.rivals[i] = &Change{}
+			p = &Change{}
 		}
+		revision++
+		m.rivals = append(m.rivals, rival{Change: p, revision: revision})
 	}
 }
 
@@ -149,10 +165,10 @@ func nonces(ids []wire.Hash) map[[8]byte]bool {
 }
 
 // precedentOf returns what c takes away or sets, apart from rules.
-func precedentOf(c *Change) *Change {
+func precedentOf(c *Change, retirements bool) *Change {
 	p := &Change{
 		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix, Quarantine: c.Quarantine,
-		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins, Revoke: c.revoked(),
+		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins, Revoke: c.Revoked(),
 	}
 	added := make([]wire.Key, len(c.AddAdmins))
 	for i, admin := range c.AddAdmins {
@@ -160,8 +176,11 @@ func precedentOf(c *Change) *Change {
 	}
 	p.DropAdmins = amend(p.DropAdmins, added, nil)
 	for _, e := range c.Edit {
+		if !retirements || !e.retires() {
+			e.Standby = nil
+		}
 		e = MemberEdit{
-			Key: e.Key, Via: e.Via, Expires: e.Expires, Owner: e.Owner,
+			Key: e.Key, Via: e.Via, Expires: e.Expires, Owner: e.Owner, Standby: e.Standby,
 			Leave: amend(e.Leave, e.Join, nil), Untag: amend(e.Untag, e.Tag, nil), DropRoutes: amend(e.DropRoutes, e.AddRoutes, nil),
 		}
 		if e.items() > 0 {
@@ -198,33 +217,39 @@ func countTrue(facts ...bool) (n int) {
 
 func (d *draft) remember(precedent *Change) {
 	all := append(slices.Clip(d.settings.Precedents), precedent)
-	first, items := len(all), 0
-	for ; first > 0 && len(all)-first < MaxPrecedents; first-- {
-		if items += all[first-1].items(); items > maxPrecedentItems {
-			break
-		}
-	}
+	first, items := latest(all, MaxPrecedents, maxPrecedentItems, (*Change).items)
 	d.work.spend(items)
+	d.trace(all[:first])
 	d.settings.Precedents, d.settings.Revision = all[first:], d.settings.Revision+1
 }
 
 // overruled says why part of the change is not done.
 func (m *merge) overruled() error {
-	if m.forgotten {
+	if *m.guessed {
 		return errForgotten
 	}
 	return errOverruled
 }
 
-// anyRival reports whether a concurrent change is as described, or may have been.
-func (m *merge) anyRival(is func(*Change) bool) bool {
-	return m.forgotten || slices.ContainsFunc(m.rivals, func(p *Change) bool { return m.work.spend(1+p.items()) || is(p) })
+// inDoubt reports whether some comparisons with the rivals cannot be made.
+func (m *merge) inDoubt(comparisons int) bool {
+	doubt := m.forgotten || m.work.spend(comparisons)
+	*m.guessed = *m.guessed || doubt
+	return doubt
 }
 
-// granted returns those of some grants that no concurrent change took away, and the others.
-func granted[T any](m *merge, grants []T, takes func(*Change, T) bool) (kept, lost []T) {
+// anyRival reports whether a concurrent change is as described, or may have been.
+func (m *merge) anyRival(is func(*Change) bool) bool {
+	if m.forgotten {
+		return m.inDoubt(0)
+	}
+	return slices.ContainsFunc(m.rivals, func(p rival) bool { return m.inDoubt(1+p.items()) || is(p.Change) })
+}
+
+// granted returns those of some grants that are not taken away, and the others.
+func granted[T any](grants []T, taken func(T) bool) (kept, lost []T) {
 	for _, grant := range grants {
-		if m.anyRival(func(p *Change) bool { return takes(p, grant) }) {
+		if taken(grant) {
 			lost = append(lost, grant)
 		} else {
 			kept = append(kept, grant)
@@ -233,44 +258,102 @@ func granted[T any](m *merge, grants []T, takes func(*Change, T) bool) (kept, lo
 	return kept, lost
 }
 
-// editTakes makes a test of whether a precedent takes something from one member.
-func editTakes[T comparable](key wire.Key, taken func(MemberEdit) []T) func(*Change, T) bool {
-	return func(p *Change, v T) bool {
-		return slices.ContainsFunc(p.Edit, func(e MemberEdit) bool { return e.Key == key && slices.Contains(taken(e), v) })
+// takes reports whether a concurrent change has an edit of one member that is as described, or may have had.
+func (m *merge) takes(key wire.Key, kind topic, is func(MemberEdit) bool) bool {
+	return m.about(key, kind).anyRival(func(p *Change) bool {
+		return slices.ContainsFunc(p.Edit, func(e MemberEdit) bool { return e.Key == key && is(e) })
+	})
+}
+
+// byMember returns a function that gives the merge as it concerns one member. Its rivals
+// hold only their edits of that member, so that the work does not grow with the other edits.
+func (m *merge) byMember() func(wire.Key) *merge {
+	if !m.mergesExactly() {
+		return func(wire.Key) *merge { return m }
+	}
+	index := sync.OnceValue(func() map[wire.Key][]rival {
+		rivals := map[wire.Key][]rival{}
+		for _, p := range m.rivals {
+			m.work.spend(len(p.Edit))
+			for _, e := range p.Edit {
+				own := rivals[e.Key]
+				if len(own) == 0 || own[len(own)-1].revision != p.revision {
+					own = append(own, p)
+				}
+				last := &own[len(own)-1]
+				last.edits, rivals[e.Key] = append(last.edits, e), own
+			}
+		}
+		return rivals
+	})
+	return func(key wire.Key) *merge {
+		narrow := *m
+		if m.work.spend(0) {
+			narrow.blind.total = true
+			return &narrow
+		}
+		narrow.rivals = slices.Clone(index()[key])
+		m.work.spend(len(narrow.rivals))
+		for i, p := range narrow.rivals {
+			narrow.rivals[i].Change = &Change{Nonce: p.Nonce, Seen: p.Seen, Follows: p.Follows, Revives: p.Revives, Edit: p.edits}
+		}
+		return &narrow
 	}
 }
 
-func (m *merge) member(e *MemberEdit) {
-	lost := MemberEdit{Key: e.Key}
-	e.Join, lost.Join = granted(m, e.Join, editTakes(e.Key, func(o MemberEdit) []string { return o.Leave }))
-	e.Tag, lost.Tag = granted(m, e.Tag, editTakes(e.Key, func(o MemberEdit) []string { return o.Untag }))
-	e.AddRoutes, lost.AddRoutes = granted(m, e.AddRoutes, func(p *Change, route netip.Prefix) bool {
-		return slices.ContainsFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key && slices.Contains(o.DropRoutes, route) })
+// grants leaves out of an edit the networks, tags and routes that a concurrent change takes away, and returns them.
+func (m *merge) grants(e *MemberEdit) (lost MemberEdit) {
+	lost.Key = e.Key
+	e.Join, lost.Join = granted(e.Join, func(name string) bool {
+		return m.takes(e.Key, networkTopic(name), func(o MemberEdit) bool { return slices.Contains(o.Leave, name) })
 	})
+	e.Tag, lost.Tag = granted(e.Tag, func(name string) bool {
+		return m.takes(e.Key, tagTopic(name), func(o MemberEdit) bool { return slices.Contains(o.Untag, name) })
+	})
+	whole := e.Standby != nil && m.mergesExactly() // a standby stands by for all of its gateway's routes or for none
+	e.AddRoutes, lost.AddRoutes = granted(e.AddRoutes, func(route netip.Prefix) bool {
+		return m.takes(e.Key, routesTopic, func(o MemberEdit) bool { return slices.Contains(o.DropRoutes, route) || whole && len(o.DropRoutes) > 0 })
+	})
+	return lost
+}
+
+func (m *merge) member(e *MemberEdit) {
+	lost := m.grants(e)
 	rival := func(p *Change) MemberEdit {
 		if i := slices.IndexFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key }); i >= 0 {
 			return p.Edit[i]
 		}
 		return MemberEdit{}
 	}
-	e.Via, lost.Via = strictest(m, e.Via, m.compareGateways, func(p *Change) wire.Key { return rival(p).Via })
-	e.Expires, lost.Expires = strictest(m, e.Expires, cmp.Compare, func(p *Change) Expiry { return rival(p).Expires })
-	e.Owner, lost.Owner = strictest(m, e.Owner, compareOwners, func(p *Change) *string { return rival(p).Owner })
+	now, _ := m.Place(e.Key)
+	e.Via, lost.Via = strictest(m.about(e.Key, gatewayTopic), e.Via, now.Via, m.compareGateways, func(p *Change) wire.Key { return rival(p).Via })
+	e.Expires, lost.Expires = strictest(m.about(e.Key, expiryTopic), e.Expires, cmp.Or(now.Expires, Never), cmp.Compare, func(p *Change) Expiry { return rival(p).Expires })
+	e.Owner, lost.Owner = strictest(m.about(e.Key, ownerTopic), e.Owner, &now.Owner, compareOwners, func(p *Change) *string { return rival(p).Owner })
+	m.noteLost(lost)
+}
+
+func (m *merge) noteLost(lost MemberEdit) {
 	if len(lost.Join)+len(lost.Tag)+len(lost.AddRoutes)+lost.items() > 0 {
-		m.note("device "+m.Label(e.Key), Change{Edit: []MemberEdit{lost}}, m.overruled())
+		m.note("device "+m.Label(lost.Key), Change{Edit: []MemberEdit{lost}}, m.overruled())
 	}
 }
 
 func (m *merge) authority(c *Change) {
 	var lost Change
-	c.AddVouchers, lost.AddVouchers = granted(m, c.AddVouchers, func(p *Change, key wire.Key) bool { return slices.Contains(p.DropVouchers, key) })
-	c.AddAdmins, lost.AddAdmins = granted(m, c.AddAdmins, func(p *Change, a Admin) bool { return slices.Contains(p.DropAdmins, a.Key) })
-	c.Lease, lost.Lease = strictest(m, c.Lease, cmp.Compare, func(p *Change) time.Duration { return p.Lease })
-	c.Suffix, lost.Suffix = strictest(m, c.Suffix, strings.Compare, func(p *Change) string { return p.Suffix })
-	c.Quarantine, lost.Quarantine = strictest(m, c.Quarantine, func(a, b *Quarantine) int { return a.Compare(*b) }, func(p *Change) *Quarantine { return p.Quarantine })
-	c.M, lost.M = strictest(m, c.M, func(a, b *int) int { return rankM(*b) - rankM(*a) }, func(p *Change) *int { return p.M })
-	c.Quorum, lost.Quorum = strictest(m, c.Quorum, func(a, b *int) int { return cmp.Compare(*b, *a) }, func(p *Change) *int { return p.Quorum })
-	if lost.Quorum != nil && c.Quorum != nil && *c.Quorum == m.draft.authority.WantK {
+	now := &m.draft.authority
+	c.AddVouchers, lost.AddVouchers = granted(c.AddVouchers, func(key wire.Key) bool {
+		return m.about(key, voucherTopic).anyRival(func(p *Change) bool { return slices.Contains(p.DropVouchers, key) })
+	})
+	c.AddAdmins, lost.AddAdmins = granted(c.AddAdmins, func(a Admin) bool {
+		return m.about(a.Key, adminTopic).anyRival(func(p *Change) bool { return slices.Contains(p.DropAdmins, a.Key) })
+	})
+	c.Lease, lost.Lease = strictest(m.on(leaseTopic), c.Lease, now.Lease, cmp.Compare, func(p *Change) time.Duration { return p.Lease })
+	c.Suffix, lost.Suffix = strictest(m.on(suffixTopic), c.Suffix, m.Suffix(), strings.Compare, func(p *Change) string { return p.Suffix })
+	c.Quarantine, lost.Quarantine = strictest(m.on(quarantineTopic), c.Quarantine, new(m.Quarantine()),
+		func(a, b *Quarantine) int { return a.Compare(*b) }, func(p *Change) *Quarantine { return p.Quarantine })
+	c.M, lost.M = strictest(m.on(mTopic), c.M, &now.WantM, func(a, b *int) int { return m.rankM(*b) - m.rankM(*a) }, func(p *Change) *int { return p.M })
+	c.Quorum, lost.Quorum = strictest(m.on(quorumTopic), c.Quorum, &now.WantK, func(a, b *int) int { return cmp.Compare(*b, *a) }, func(p *Change) *int { return p.Quorum })
+	if lost.Quorum != nil && c.Quorum != nil && *c.Quorum == now.WantK {
 		c.Quorum = nil // so that it cannot stop the change's own retirements
 	}
 	if len(lost.AddVouchers)+len(lost.AddAdmins)+lost.items() > 0 {
@@ -278,29 +361,41 @@ func (m *merge) authority(c *Change) {
 	}
 }
 
-// rankM puts the default, which is at most 3, between 2 and 3.
-func rankM(m int) int { return cmp.Or(2*m, 5) }
+// rankM puts the default, which is at most 3, just below the number that it stands for. Before MergeFormat that counts as 3.
+func (d *draft) rankM(m int) int {
+	if m != 0 || !d.mergesExactly() {
+		return cmp.Or(2*m, 5)
+	}
+	byDefault := d.authority
+	byDefault.WantM = 0
+	return 2*byDefault.M() - 1
+}
 
 // strictest returns the value that a setting takes: the first in some order among a
 // change's own and the concurrent ones that nobody has knowingly replaced. It also
-// returns its own if that lost. The zero value sets nothing.
-func strictest[T comparable](m *merge, own T, order func(T, T) int, of func(*Change) T) (value, lost T) {
+// returns its own if that lost. The zero value sets nothing. In doubt, the present value stands for the concurrent ones.
+func strictest[T comparable](m *merge, own, present T, order func(T, T) int, of func(*Change) T) (value, lost T) {
 	var unset T
-	if own == unset || m.forgotten || m.work.spend(len(m.rivals)) {
+	if own == unset {
+		return unset, unset
+	}
+	if m.inDoubt(len(m.rivals)) {
+		if m.mergesExactly() && order(own, present) <= 0 {
+			return own, unset
+		}
 		return unset, own
 	}
-	value, replaced, revision := own, m.seen, m.settings.Revision
+	value, replaced := own, m.seen
 	followed := map[[8]byte]bool{}
 	for _, p := range slices.Backward(m.rivals) {
-		if rival := of(p); rival != unset {
-			if revision >= replaced && !m.among(p, followed) && order(rival, value) < 0 {
-				value, lost = rival, own
+		if theirs := of(p.Change); theirs != unset {
+			if p.revision >= replaced && !m.among(p.Change, followed) && order(theirs, value) < 0 {
+				value, lost = theirs, own
 			}
 			replaced = max(replaced, p.Seen)
 			maps.Copy(followed, nonces(p.Follows))
 			m.work.spend(len(p.Follows))
 		}
-		revision--
 	}
 	return value, lost
 }
@@ -308,6 +403,11 @@ func strictest[T comparable](m *merge, own T, order func(T, T) int, of func(*Cha
 // editMember is edit for a change with a revision. What it takes away is taken, even
 // if a concurrent change has made the rest impossible or left no other network.
 func (d *draft) editMember(edit MemberEdit) error {
+	if edit.retires() && d.mergesExactly() {
+		retired := d.retire(edit.Key, edit.Standby.Gateway)
+		edit.DropRoutes, edit.Standby = nil, nil
+		return cmp.Or(d.editMember(edit), retired)
+	}
 	old, ok := d.Member(edit.Key)
 	if !ok {
 		d.editPlace(edit)

@@ -11,7 +11,7 @@ import (
 func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
 	spare := m.work - editBudget
 	if spare < 0 {
-		m.noteRules(e.Name, *e, fmt.Errorf("%w: too many changes of rules in one entry", ErrLimit))
+		m.noteRules(e.Name, *e, errManyEdits)
 		return NetworkEdit{}
 	}
 	m.work = editBudget
@@ -26,6 +26,13 @@ func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
 	}
 	n, _ := m.Network(e.Name)
 	open := n.Open()
+	if m.mergesExactly() && e.Open && len(e.Revoke) > 0 { // clearing takes nothing from the network's own members
+		precedent.Revoke, precedent.Keep = slices.DeleteFunc(slices.Clone(e.Revoke), n.admitsOwn), freely
+	}
+	if m.mergesExactly() && m.forgotten && open && !precedent.EditsRules() { // with all its rules lost, it would only close the network
+		m.allow(e.Name, nil, e.Allow)
+		return precedent
+	}
 	if !e.Open {
 		n.Rules, open = m.reinstate(n), false
 	}
@@ -76,10 +83,13 @@ func editsRules(p *Change, network string, is func(*NetworkEdit) bool) bool {
 
 // unforbidden splits rules by whether a concurrent change leaves all that they allow.
 func (m *merge) unforbidden(network string, rules []Rule) (kept, lost []Rule) {
-	elsewhere := func(p *Change) bool { return !editsRules(p, network, func(*NetworkEdit) bool { return true }) }
-	here := merge{draft: m.draft, rivals: slices.DeleteFunc(slices.Clone(m.rivals), elsewhere), forgotten: m.forgotten}
-	return granted(&here, rules, func(p *Change, rule Rule) bool {
-		return editsRules(p, network, func(o *NetworkEdit) bool { return o.forbids(rule, &m.work) })
+	elsewhere := func(p rival) bool { return !editsRules(p.Change, network, func(*NetworkEdit) bool { return true }) }
+	here := *m
+	here.rivals = slices.DeleteFunc(slices.Clone(m.rivals), elsewhere)
+	return granted(rules, func(rule Rule) bool {
+		return here.anyRival(func(p *Change) bool {
+			return editsRules(p, network, func(o *NetworkEdit) bool { return o.forbids(rule, &m.work) })
+		})
 	})
 }
 
@@ -104,7 +114,8 @@ func (m *merge) reinstate(n Network) []Rule {
 				m.noteRules(n.Name, NetworkEdit{Open: true}, errOverrules)
 			}
 			m.work.spend(len(rules) * len(e.Allow))
-			since := merge{draft: m.draft, rivals: m.rivals[i+1:], forgotten: m.forgotten}
+			since := *m
+			since.rivals = m.rivals[i+1:]
 			back, _ := since.unforbidden(n.Name, missingFrom(rules, e.Allow))
 			rules = slices.Concat(rules, back)
 		}

@@ -6,11 +6,15 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
 // MaxPlaces is how many of the latest removed devices can be replaced.
 const MaxPlaces = 256
+
+// maxSuccessions is how many devices that have an heir MergeFormat keeps track of, besides those.
+const maxSuccessions = 2048
 
 // A Place is what a removed device had. Format 2 keeps it for a replacement.
 type Place struct {
@@ -54,8 +58,22 @@ func (r *Roster) Place(key wire.Key) (Place, bool) {
 
 func (d *draft) keepPlace(place Place) {
 	all := slices.DeleteFunc(slices.Clone(d.settings.Places), func(p *Place) bool { return p.Key == place.Key })
-	d.settings.Places = append(all[max(0, len(all)+1-MaxPlaces):], &place)
+	alike, room := func(*Place) bool { return true }, MaxPlaces
+	if d.mergesExactly() {
+		alike = func(p *Place) bool { return p.hasHeir() == place.hasHeir() }
+		if place.hasHeir() {
+			room = maxSuccessions
+		}
+	}
+	if len(lists.Filter(all, alike)) >= room {
+		oldest := slices.IndexFunc(all, alike)
+		all = slices.Delete(all, oldest, oldest+1)
+	}
+	all = append(all, &place)
+	d.settings.Places = all
 }
+
+func (p *Place) hasHeir() bool { return cmp.Or(p.Promoted, p.Successor) != wire.Key{} }
 
 // editPlace lets a change that was concurrent with a removal count for the replacement.
 func (d *draft) editPlace(e MemberEdit) {
@@ -82,6 +100,9 @@ func (d *draft) replace(old wire.Key, m Member, delegated bool) error {
 		return fmt.Errorf("%w: %s has taken the place of %s already", ErrTaken, d.Label(place.Successor), d.Label(old))
 	case m.Phone() && len(place.Routes)+len(d.Phones(old)) > 0:
 		return fmt.Errorf("%w: a phone cannot take over routes or phones", ErrInvalid)
+	}
+	if d.mergesExactly() {
+		place.Networks = amend(place.Networks, []string{Nowhere}, nil)
 	}
 	m.Networks, m.Tags = amend(place.Networks, nil, m.Networks), amend(place.Tags, nil, m.Tags)
 	m.Expires, m.Owner = cmp.Or(place.Expires, m.Expires), cmp.Or(m.Owner, place.Owner)
@@ -142,7 +163,11 @@ func (d *draft) firstHolder(key wire.Key) wire.Key {
 
 // A succession says who has taken over from removed devices: as devices, and as the gateways of subnets and phones.
 // The two differ where a standby has been promoted.
-type succession struct{ devices, gateways heirs }
+type succession struct {
+	devices, gateways heirs
+	// retiresAsRoutes takes a standby's retirement for a withdrawal of routes, as the formats before MergeFormat do.
+	retiresAsRoutes bool
+}
 
 type heirs map[wire.Key]wire.Key
 
@@ -153,9 +178,9 @@ func (h heirs) of(key wire.Key) wire.Key {
 	return key
 }
 
-func (d *draft) succession() succession {
-	s := succession{heirs{}, heirs{}}
-	for _, p := range d.settings.Places {
+func (r *Roster) succession() succession {
+	s := succession{heirs{}, heirs{}, !r.mergesExactly()}
+	for _, p := range r.settings.Places {
 		if heir := cmp.Or(p.Promoted, p.Successor); heir != (wire.Key{}) && !p.Delegated {
 			s.devices[p.Key], s.gateways[p.Key] = p.Successor, heir
 		}
@@ -163,10 +188,10 @@ func (d *draft) succession() succession {
 	return s
 }
 
-// forward returns a change with a revision as it applies to the successors of the devices that it names.
-func (d *draft) forward(c *Change) *Change {
-	s := d.succession()
-	if len(s.gateways) == 0 {
+// Forward returns a change as it applies to the successors of the devices that it names. One with no revision stays as it is.
+func (r *Roster) Forward(c *Change) *Change {
+	s := r.succession()
+	if len(s.gateways) == 0 || c.Seen == 0 {
 		return c
 	}
 	return s.change(c)
@@ -193,6 +218,9 @@ func (s succession) change(c *Change) *Change {
 func (s succession) edit(e MemberEdit) []MemberEdit {
 	router := s.gateways.of(e.Key)
 	e.Key, e.Via = s.devices.of(e.Key), s.gateways.of(e.Via)
+	if e.retires() && !s.retiresAsRoutes { // which concerns the device, and not whoever has the routes by now
+		return []MemberEdit{e}
+	}
 	if e.Standby != nil {
 		e.Standby = &Pairing{s.gateways.of(e.Standby.Gateway), e.Standby.Shared}
 	}
@@ -224,4 +252,15 @@ func (s succession) rules(rules []Rule) []Rule {
 		rules[i].From.Device, rules[i].To.Device = s.device(rules[i].From), s.device(rules[i].To)
 	}
 	return rules
+}
+
+// Holder returns the device that has a key's place now: the last of its successors, whoever chose them, or else that key.
+func (r *Roster) Holder(key wire.Key) wire.Key {
+	for {
+		place, _ := r.Place(key)
+		if place.Successor == (wire.Key{}) {
+			return key
+		}
+		key = place.Successor
+	}
 }

@@ -24,6 +24,8 @@ type Roster struct {
 	edited map[string]Network
 	// recalled holds names that are no longer Remembered: see Recalling.
 	recalled map[wire.Key]string
+	// trial merges as MergeFormat does, in any format. No entry commits to the result.
+	trial bool
 }
 
 // settings is everything that is not kept for each key.
@@ -46,6 +48,8 @@ type settings struct {
 	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
 	Aliases    []Alias   `cbor:"40,keyasint,omitempty"` // sorted by network and subnet
 	ClosedBy   uint64    `cbor:"50,keyasint,omitempty"`
+	// Traces holds what is left of the precedents just before those, oldest first.
+	Traces [][]byte `cbor:"13,keyasint,omitempty"`
 
 	Delegations []Delegation `cbor:"60,keyasint,omitempty"`
 	Removals    Removals     `cbor:"51,keyasint,omitzero"` // not in the Manifest's part

@@ -111,9 +111,8 @@ func missingFrom(have, rules []Rule) []Rule {
 func (n Network) Edit(rules []Rule, only bool) NetworkEdit {
 	e := NetworkEdit{Name: n.Name, Allow: missingFrom(n.Rules, rules), Revoke: missingFrom(rules, n.Rules), Only: only && n.Open()}
 	if len(rules) == 0 { // which takes nothing from its own members, unless a rule for every network has that in common with theirs
-		own := func(r Rule) bool { return r.in(n.Name).From.Network == n.Name }
-		others := NetworkEdit{Name: n.Name, Revoke: slices.DeleteFunc(slices.Clone(e.Revoke), own)}
-		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return own(r) && !others.forbids(r, new(editBudget)) })
+		others := NetworkEdit{Name: n.Name, Revoke: slices.DeleteFunc(slices.Clone(e.Revoke), n.admitsOwn)}
+		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return n.admitsOwn(r) && !others.forbids(r, new(editBudget)) })
 		e.Open, e.Only = true, false
 	}
 	e.Keep = slices.DeleteFunc(missingFrom(e.Allow, rules), func(r Rule) bool {
@@ -124,6 +123,9 @@ func (n Network) Edit(rules []Rule, only bool) NetworkEdit {
 	})
 	return e
 }
+
+// admitsOwn reports whether a rule lets in only members of the network itself.
+func (n Network) admitsOwn(r Rule) bool { return r.in(n.Name).From.Network == n.Name }
 
 // EditsRules reports whether the edit changes rules by their difference.
 func (e *NetworkEdit) EditsRules() bool { return len(e.Allow)+len(e.Revoke) > 0 || e.Open || e.Only }

@@ -14,6 +14,7 @@ import (
 // mean the same whichever of the two carries them. When the gateway is removed, the standby is promoted to its role.
 
 // A Pairing makes the member of an edit a standby. The edit's AddRoutes then name routes of the gateway.
+// With DropRoutes in their place, it says that the edit retires the standby, and withdraws no subnet.
 type Pairing struct {
 	Gateway wire.Key `cbor:"1,keyasint"`
 	// Shared replaces the gateway's.
@@ -154,13 +155,73 @@ func (d *draft) setStandsBy(gateway, next wire.Key) {
 
 // promote gives a member the routes, phones and shared addresses of a removed gateway, whose replacement will stand by for it.
 func (d *draft) promote(heir *Member, place Place) {
-	m := *heir
-	m.StandsBy, m.Routes = wire.Key{}, amend(m.Routes, nil, d.stillFree(place.Routes, heir))
-	m.Shared = lists.Filter(place.Shared, m.Routing)
-	d.put(heir, &m)
-	place.Routes, place.Shared, place.StandsBy, place.Promoted = nil, nil, m.Key, m.Key
+	d.giveRoutes(heir, place.Routes, place.Shared)
+	place.Routes, place.Shared, place.StandsBy, place.Promoted = nil, nil, heir.Key, heir.Key
 	d.keepPlace(place)
-	d.handOn(succession{gateways: heirs{place.Key: m.Key}})
+	d.handOn(succession{gateways: heirs{place.Key: heir.Key}})
+}
+
+func (d *draft) giveRoutes(heir *Member, routes []netip.Prefix, shared []netip.Addr) {
+	m := *heir
+	m.StandsBy, m.Routes = wire.Key{}, amend(m.Routes, nil, d.stillFree(routes, heir))
+	m.Shared = lists.Filter(shared, m.Routing)
+	d.put(heir, &m)
+}
+
+func (e *MemberEdit) retires() bool {
+	return e.Standby != nil && len(e.DropRoutes) > 0 && len(e.AddRoutes) == 0
+}
+
+// retire ends a device's part as a gateway's standby, also if a concurrent change has removed either of them.
+func (d *draft) retire(key, gateway wire.Key) error {
+	old, member := d.Member(key)
+	if !member {
+		if place, known := d.Place(key); known {
+			place.StandsBy = wire.Key{}
+			d.keepPlace(place)
+		}
+		return nil
+	}
+	s := d.succession()
+	for ; gateway != (wire.Key{}); gateway = s.devices[gateway] {
+		if place, _ := d.Place(gateway); s.gateways.of(place.Promoted) == key && s.devices.of(gateway) != key {
+			return d.demote(old, place, s.devices.of(gateway))
+		}
+	}
+	m := *old
+	m.StandsBy = wire.Key{}
+	d.put(old, &m)
+	return nil
+}
+
+// demote undoes the promotion of a member to a place. The routes and phones pass to the last holder of that place.
+func (d *draft) demote(old *Member, place Place, holder wire.Key) error {
+	m := *old
+	m.Routes, m.Shared = nil, nil
+	d.setStandsBy(old.Key, wire.Key{})
+	d.put(old, &m)
+	place.Promoted = wire.Key{}
+	d.keepPlace(place)
+	heir, member := d.Member(holder)
+	if member && heir.Phone() {
+		holder, member = place.Key, false
+	}
+	d.handOn(succession{gateways: heirs{old.Key: holder}})
+	if member {
+		d.giveRoutes(heir, old.Routes, old.Shared)
+	} else if vacant, known := d.Place(holder); known && vacant.Successor == (wire.Key{}) {
+		vacant.Routes, vacant.Shared, vacant.StandsBy = old.Routes, old.Shared, wire.Key{}
+		d.keepPlace(vacant)
+	}
+	var closed error
+	for _, route := range old.Routes {
+		if v := old.Vacate(route); !slices.ContainsFunc(d.routers, v.FilledBy) {
+			v.Gateway = holder
+			d.setVacancy(v)
+			closed = fmt.Errorf("%w: the gateway that it stood by for, so %s is closed until it is reassigned", ErrRemoved, route)
+		}
+	}
+	return closed
 }
 
 // inheritPair gives a replacement the part that its place had in a pair.

@@ -47,6 +47,9 @@ func (c *Change) Uses() Uses {
 	return Uses{Delegation: c.Warrant.Delegation, First: int(c.Warrant.FirstUse), End: int(c.Warrant.FirstUse) + n}
 }
 
+// OnlyAsksToRemove is OnlyRemoves for a delegate's change.
+func (c *Change) OnlyAsksToRemove() bool { return len(c.Remove) > 0 && len(c.Add)+len(c.Edit) == 0 }
+
 func (c *Change) replacedDevices() (keys []wire.Key) {
 	for _, one := range c.EachReplacement() {
 		keys = append(keys, one.Replaces)

@@ -17,6 +17,7 @@ type Conflict struct {
 	Text string
 	// Restores means that the item would give back what the other takes away, and
 	// that the log would let it. Only a change with no true revision can, or a replacement.
+	// It also marks a grant that the other would pass to another person's device.
 	Restores bool
 }
 
@@ -55,17 +56,20 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 			found[second.id] = append(found[second.id], Conflict{With: first.id, Text: text, Restores: restores})
 		}
 	}
+	unsaved := make([]savedChange, len(all))
+	for i := range all {
+		unsaved[i] = savedChange{changes[i], all[i].id}
+	}
+	handedOver := handovers(tip.Roster, unsaved)
 	for i, item := range all[:asked] {
+		found[item.id] = append(found[item.id], handedOver[item.id]...)
 		if changes[i].Seen == 0 && (changes[i].Merges() || changes[i].Networks != nil) {
 			found[item.id] = append(found[item.id], overtakenBy(l, tip, changes[i])...)
 		}
 		if !changes[i].Replacing() {
 			continue
 		}
-		rivals := savedSince(l, tip, changes[i].Base)
-		for j := range all {
-			rivals = append(rivals, savedChange{changes[j], all[j].id})
-		}
+		rivals := append(savedSince(l, tip, changes[i].Base), unsaved...)
 		for _, c := range changes[i].EachReplacement() {
 			found[item.id] = append(found[item.id], replacement{c, item.ID}.conflicts(tip.Roster, rivals)...)
 		}

@@ -83,6 +83,14 @@ func (s *Session) Request(c roster.Change, open []delegation.Request, taken []ro
 	return delegation.Request{Change: request, Tally: chain.Tally{Change: request.ID()}}, nil
 }
 
+// ForfeitUses keeps an admin whose record was lost from endorsing with any use that it may have pledged. It names the delegates concerned.
+func (s *Session) ForfeitUses() []string {
+	if s.IsAdmin() != nil {
+		return nil
+	}
+	return s.rules.ForfeitUses()
+}
+
 // An Answer is what an agent makes of a request: its approval among the Tally, or else a Refusal.
 type Answer struct {
 	delegation.Request

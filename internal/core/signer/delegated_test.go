@@ -306,6 +306,31 @@ func TestNoChoiceOfAgentsSpendsAUseTwice(t *testing.T) {
 	}
 }
 
+func TestAnAgentThatLostItsRecordSpendsNoUseAgain(t *testing.T) {
+	h := newHelpdesk(t, 1)
+	removes := func(name string, agents ...int) bool {
+		site := h.mesh.Clone()
+		h.nextUse = 0
+		h.open = []delegation.Request{h.sign(h.remove(name))}
+		for _, admin := range slices.Concat(agents, agents) {
+			h.round(admin, site, true)
+		}
+		return site.Barred(h.org.Key(name))
+	}
+	if !removes("phone0", 1, 2, 3, 4, 5) {
+		t.Fatal("the one use removed nothing")
+	}
+	*h.records[5] = signer.Record{}
+	h.begin(5, h.mesh).ForfeitUses()
+	if removes("phone1", 5, 6, 7, 8, 9) {
+		t.Fatal("one use removed two devices")
+	}
+	h.approve(h.mesh, h.propose(9, h.mesh, chaintest.Delegate(1, h.time().Add(time.Hour))), 5, 6, 7, 8)
+	if !removes("phone2", 5, 6, 7, 8, 9) {
+		t.Error("the agent does not serve the renewed delegation")
+	}
+}
+
 func TestTooFewAgentsLeaveNothingInTheQueue(t *testing.T) {
 	h := newHelpdesk(t, 10)
 	h.ask(h.hire("new"))
@@ -370,6 +395,19 @@ func TestAgentsYieldToTheAdmins(t *testing.T) {
 		"names laptop": func(h *helpdesk) {
 			h.propose(9, h.mesh, roster.Change{AddVouchers: []wire.Key{h.org.Key("laptop")}})
 			h.ask(h.remove("laptop"))
+		},
+		"would replace the delegation": func(h *helpdesk) {
+			h.propose(9, h.mesh, chaintest.Delegate(99, h.time().Add(time.Hour)))
+			h.ask(h.replace("laptop", "new"))
+		},
+		"names phone1": func(h *helpdesk) {
+			h.propose(9, h.mesh, h.remove("phone1"))
+			h.ask(h.replace("phone1", "new"))
+		},
+		"names phone2": func(h *helpdesk) {
+			rule := roster.Rule{From: roster.Selector{Device: h.org.Key("phone2")}}
+			h.propose(9, h.mesh, roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Allow: []roster.Rule{rule}}}})
+			h.ask(h.replace("phone2", "new"))
 		},
 		"has signed the removal": func(h *helpdesk) {
 			h.propose(9, h.mesh, h.remove("phone0"))

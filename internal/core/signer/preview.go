@@ -25,6 +25,8 @@ func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.R
 func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lines []string, after *roster.Roster) {
 	after, problems := r.Continue(judges, c)
 	p := previewer{before: r, after: after, census: sync.OnceValue(func() *policy.Census { return policy.NewCensus(after) })}
+	p.successors(c)
+	c = *r.Forward(&c)
 	p.networks(c.Networks)
 	p.unmatched(c)
 	previewEach(&p, c.Remove, p.removal)

@@ -107,7 +107,7 @@ func aliasHeld(r *roster.Roster, key wire.Key, route netip.Prefix) (alias roster
 func MovesTogether(r *roster.Roster, approved, waiting []Item) (lines []string) {
 	moving := func(items []Item) (changes []roster.Change) {
 		for _, item := range items {
-			if c := item.Change(); item.Stage != Saved && !item.Rejected && len(c.Edit)+len(c.Networks) > 0 {
+			if c := item.Change(); item.Stage != Saved && !item.Rejected && mayMove(c) {
 				changes = append(changes, c)
 			}
 		}
@@ -120,4 +120,8 @@ func MovesTogether(r *roster.Roster, approved, waiting []Item) (lines []string) 
 		lines = append(lines, fmt.Sprintf("WARNING: together with the other changes that wait, for %s, %s", some(move.Devices), move.Text))
 	}
 	return lines
+}
+
+func mayMove(c roster.Change) bool {
+	return len(c.Edit)+len(c.Networks) > 0 || c.Replacing() || slices.ContainsFunc(c.Add, func(m roster.Member) bool { return len(m.Routes) > 0 })
 }

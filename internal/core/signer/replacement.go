@@ -2,10 +2,13 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
 
@@ -40,7 +43,11 @@ func (c replacement) givenBack(r *roster.Roster, rival savedChange) (lines []str
 		if edit.Key != c.Replaces || len(c.Add) == 0 {
 			continue
 		}
-		if given := slices.Concat(lists.Among(edit.Leave, c.Add[0].Networks), lists.Among(edit.Untag, c.Add[0].Tags)); len(given) > 0 {
+		given := slices.Concat(lists.Among(edit.Leave, c.Add[0].Networks), lists.Among(edit.Untag, c.Add[0].Tags))
+		for _, route := range lists.Among(edit.DropRoutes, c.Add[0].Routes) {
+			given = append(given, route.String())
+		}
+		if len(given) > 0 {
 			lines = append(lines, fmt.Sprintf("%s takes %s from %s, and %s gives that to its successor", rival.id.Short(), list(given), old, c.id))
 		}
 	}
@@ -81,4 +88,75 @@ func strandedBy(before, after *roster.Roster, c *roster.Change) error {
 		}
 	}
 	return nil
+}
+
+// passedOn says what a rival gives a device that the replacement hands to another person. Neither proposer may have seen the other.
+func (c replacement) passedOn(r *roster.Roster, rival savedChange) (lines []string) {
+	for _, e := range rival.Edit {
+		if given := slices.Concat(e.Join, e.Tag); e.Key == c.Replaces && len(given) > 0 && c.changesOwner(r) {
+			lines = append(lines, fmt.Sprintf("%s gives %s to %s, and %s passes that to %s, which %s owns",
+				rival.id.Short(), list(given), DeviceName(r, c.Replaces), c.id, c.Add[0].Name, c.Add[0].Owner))
+		}
+	}
+	return lines
+}
+
+func (c replacement) changesOwner(r *roster.Roster) bool {
+	place, _ := r.Place(c.Replaces)
+	return c.Add[0].Owner != "" && !strings.EqualFold(c.Add[0].Owner, place.Owner)
+}
+
+// handovers returns the conflicts between the replacements and the grants among some changes, by the id of either.
+func handovers(r *roster.Roster, changes []savedChange) map[wire.Hash][]Conflict {
+	found := map[wire.Hash][]Conflict{}
+	for _, c := range changes {
+		for _, one := range c.EachReplacement() {
+			for _, rival := range changes {
+				for _, text := range (replacement{one, c.id.Short()}).passedOn(r, rival) {
+					found[c.id] = append(found[c.id], Conflict{With: rival.id, Text: text})
+					found[rival.id] = append(found[rival.id], Conflict{With: c.id, Text: text, Restores: true})
+				}
+			}
+		}
+	}
+	return found
+}
+
+// successors names the devices that a change reaches in place of those that it names.
+func (p *previewer) successors(c roster.Change) {
+	keys := slices.SortedFunc(maps.Keys(lists.Set(c.Concerns())), wire.Key.Compare)
+	reached := lists.Set(p.before.Forward(&c).Concerns())
+	previewEach(p, lists.Filter(keys, func(key wire.Key) bool { return !reached[key] }), func(key wire.Key) {
+		if heir := p.before.Holder(key); heir != key {
+			p.say("%s is replaced first, so this applies to %s (key %s)", p.before.Label(key), p.before.Label(heir), heir.Short())
+		}
+	})
+}
+
+// FutureOwners returns who would own each device that some items add after r. A successor that names
+// no owner has its predecessor's, whether that is a member, is removed, or waits to be added itself.
+func FutureOwners(r *roster.Roster, items []Item) map[wire.Key]string {
+	owners, replaces := map[wire.Key]string{}, map[wire.Key]wire.Key{}
+	for _, item := range items {
+		c := item.Change()
+		for _, m := range c.Add {
+			owners[m.Key], replaces[m.Key] = m.Owner, c.Replaced(m.Key)
+		}
+	}
+	var ownerOf func(wire.Key) string
+	ownerOf = func(key wire.Key) string {
+		old := replaces[key]
+		delete(replaces, key) // so that a ring of replacements ends
+		if place, known := r.Place(key); known {
+			return place.Owner
+		}
+		if owners[key] == "" && old != (wire.Key{}) {
+			owners[key] = ownerOf(old)
+		}
+		return owners[key]
+	}
+	for key := range owners {
+		ownerOf(key)
+	}
+	return owners
 }

@@ -121,6 +121,9 @@ func (s *Session) clash(item Item, ahead []Item, conflicts []Conflict) error {
 	if i := slices.IndexFunc(conflicts, func(c Conflict) bool { return c.Restores }); i >= 0 {
 		return errors.New(conflicts[i].Text)
 	}
+	if err := s.Misapplied(item); err != nil {
+		return err
+	}
 	c := item.Change()
 	switch {
 	case item.Settled() || item.Reseat:

@@ -77,6 +77,7 @@ type Session struct {
 	dismissed []wire.Key
 	request
 	surveyed *Situation
+	forecast forecast
 	// unpressed and pressed say how this admin can help the decided changes.
 	unpressed, pressed func() help
 	opened             *chain.Node // the tip at which this sitting last proposed on the base

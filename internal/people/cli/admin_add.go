@@ -147,7 +147,9 @@ func fillMember(m roster.Member, row, defaults inventory.Row) (_ roster.Member, 
 	}
 	m.Networks = names(row.Networks, defaults.Networks)
 	m.Name, m.Tags = strings.ToLower(cmp.Or(row.Name, defaults.Name, m.Name)), names(row.Tags, defaults.Tags)
-	m.Owner = tidyOwner(cmp.Or(row.Owner, defaults.Owner))
+	if m.Owner, err = parseOwner(cmp.Or(row.Owner, defaults.Owner)); err != nil {
+		return m, err
+	}
 	if m.Expires, err = firstExpiry(cmp.Or(row.Expires, defaults.Expires), time.Now()); err != nil {
 		return m, err
 	}

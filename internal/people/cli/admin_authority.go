@@ -180,6 +180,9 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	if item.Stage == signer.Saved || item.Approved {
 		return nil
 	}
+	if err := s.view.Misapplied(item); err != nil {
+		return err
+	}
 	if c.Format != 0 {
 		if err := s.checkReaders(ctx, c.Format, proposer); err != nil {
 			return err

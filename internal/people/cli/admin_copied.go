@@ -40,10 +40,19 @@ func (s *sitting) catchUp(ctx context.Context) error {
 		return err
 	}
 	_, err := s.key.Recover(s.log, func(record *signer.Record) error {
-		s.noteAdopted(s.begin(record, s.ledger))
+		session := s.begin(record, s.ledger)
+		s.noteAdopted(session)
+		s.forfeitUses(session)
 		return nil
 	})
 	return err
+}
+
+// forfeitUses follows the recovery of a record that was lost, or may be old.
+func (s *sitting) forfeitUses(session *signer.Session) {
+	for _, name := range session.ForfeitUses() {
+		s.notef("This key's agent approves nothing for %s until 'qmesh delegate add' renews that delegation, since it cannot tell which uses it has spent.", name)
+	}
 }
 
 func (s *sitting) noteAdopted(session *signer.Session) {

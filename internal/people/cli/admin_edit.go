@@ -40,7 +40,10 @@ its id. A device keeps its address. Networks that are new are created.`,
 			return c, err
 		}
 		if owner != "" {
-			edit.Owner = new(tidyOwner(owner))
+			edit.Owner = new(string)
+			if *edit.Owner, err = parseOwner(owner); err != nil {
+				return c, err
+			}
 		}
 		keys, err := a.findDevices(r, args)
 		if err != nil {
@@ -142,6 +145,9 @@ func (a *app) routeCommand() *cobra.Command {
 			case member && !m.IsStandby():
 				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
 			case member:
+				if edit.DropRoutes != nil {
+					edit.Standby = &roster.Pairing{Gateway: m.StandsBy}
+				}
 				gateway, _ := r.Place(m.StandsBy)
 				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(*roster.Member) []netip.Prefix { return gateway.Routes })
 			}

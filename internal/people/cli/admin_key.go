@@ -95,8 +95,14 @@ every device at which you signed lately has been in touch.`,
 			if err := s.load(ctx); err != nil {
 				return err
 			}
+			_, err = key.Record(s.ledger.Scope().Log)
+			lost := err != nil
 			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {
-				a.printf("Took back %s from the mesh.", count(s.begin(record, s.ledger).Adopted, "vote"))
+				session := s.begin(record, s.ledger)
+				a.printf("Took back %s from the mesh.", count(session.Adopted, "vote"))
+				if lost || key.Copied() || session.Adopted > 0 {
+					s.forfeitUses(session)
+				}
 				return nil
 			})
 			if kept != "" {

@@ -169,6 +169,8 @@ func (o *rollout) replace(ctx context.Context, old string, m *roster.Member) (se
 		return false, withNext(fmt.Errorf("%s keeps the expiry of %.70s", m.Name, old), "give it none here, and then use 'qmesh edit --expires'")
 	}
 	place, err := o.replacing(ctx, &o.change, old, m.Key, o.csv != "")
+	// What the old device has is inherited and not granted, so that a concurrent withdrawal of it holds.
+	m.Networks, m.Tags, m.Routes = lists.Without(m.Networks, place.Networks), lists.Without(m.Tags, place.Tags), lists.Without(m.Routes, place.Routes)
 	if err != nil || !place.Voucher {
 		return false, err
 	}

@@ -133,11 +133,10 @@ func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roste
 	list := policyfile.NewRuleList(r, rules)
 	for _, text := range texts {
 		rule, err := list.Parse(text, typedTime(time.Now()))
-		i := slices.IndexFunc(rules, rule.Equal)
-		if i < 0 || err != nil {
+		if err != nil || !slices.ContainsFunc(rules, rule.Equal) {
 			return nil, withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), err), "see 'qmesh rules show'")
 		}
-		rules = slices.Delete(rules, i, i+1)
+		rules = slices.DeleteFunc(rules, rule.Equal) // a promotion can make two rules alike
 	}
 	return rules, nil
 }

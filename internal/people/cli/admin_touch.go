@@ -43,19 +43,24 @@ func (s *sitting) anyLinkAnswers(ctx context.Context) bool {
 	keys = keys[:min(len(keys), asked)]
 	ctx, cancel := context.WithTimeout(ctx, linkPatience)
 	defer cancel()
+	return askEach(ctx, keys, 1, s.svc.Answering) > 0
+}
+
+// askEach puts a question to some devices at once, and counts their answers until it has enough.
+func askEach(ctx context.Context, keys []wire.Key, enough int, ask func(context.Context, []wire.Key) ([]wire.Key, error)) (n int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	answers := make(chan int, len(keys))
 	for _, key := range keys {
 		go func() {
-			answered, _ := s.svc.Answering(ctx, []wire.Key{key}) // a failure is silence
+			answered, _ := ask(ctx, []wire.Key{key}) // a failure is silence
 			answers <- len(answered)
 		}()
 	}
-	for range keys {
-		if <-answers > 0 {
-			return true
-		}
+	for i := 0; i < len(keys) && n < enough; i++ {
+		n += <-answers
 	}
-	return false
+	return n
 }
 
 // lacksNews says why the device is known to be out of touch, without asking any other.

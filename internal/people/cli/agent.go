@@ -24,7 +24,8 @@ type agent struct {
 	every     time.Duration
 	delegates bool
 
-	pace signer.Pace
+	pace     signer.Pace
+	currency currency
 	// said holds the troubles of the last round.
 	said map[string]bool
 	// seen is the version of the requests at the last round.
@@ -125,6 +126,8 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 	if len(d.requests) > 0 && g.key.Paused() {
 		d.requests, troubles = nil, []error{errPaused}
 	}
+	d.requests, err = g.answerable(ctx, d.requests)
+	troubles = append(troubles, err)
 	if err := g.load(ctx); err != nil {
 		return append(troubles, err)
 	}

@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 const ownerHelp = "the `PERSON` who has them: a name, address or staff number"
@@ -31,6 +34,22 @@ func tidyOwner(typed string) string {
 	return ""
 }
 
+// parseOwner is tidyOwner for a name that is to be logged. It refuses one that has lost letters, which would be another person's.
+func parseOwner(typed string) (string, error) {
+	if strings.ContainsRune(typed, utf8.RuneError) {
+		return "", fmt.Errorf("the owner %.100q is not UTF-8 (in a spreadsheet, save as \"CSV UTF-8\")", typed)
+	}
+	return tidyOwner(typed), nil
+}
+
+// garbled reports whether a logged owner may be a name that an earlier release read in the wrong encoding.
+func garbled(logged, owner string) bool {
+	ascii := func(name string) string {
+		return strings.Join(strings.FieldsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }), "?")
+	}
+	return strings.ContainsRune(logged, utf8.RuneError) && logged != owner && strings.EqualFold(ascii(logged), ascii(owner))
+}
+
 // ownedBy returns a leaver's devices, with those whose addition waits. A gateway is never among them, since a clinic depends on it.
 func (s *sitting) ownedBy(owner string) (keys []wire.Key, err error) {
 	if owner == "" {
@@ -38,6 +57,10 @@ func (s *sitting) ownedBy(owner string) (keys []wire.Key, err error) {
 	}
 	saved := s.view.Saved()
 	for m := range saved.Scan() {
+		if garbled(m.Owner, owner) {
+			return nil, withNext(fmt.Errorf("the owner of %s is logged as %q, which may be the same person, so nothing was signed", m.Name, m.Owner),
+				"correct it with 'qmesh edit %s --owner', or name the devices to remove", m.Name)
+		}
 		if !strings.EqualFold(m.Owner, owner) {
 			continue
 		}
@@ -47,11 +70,12 @@ func (s *sitting) ownedBy(owner string) (keys []wire.Key, err error) {
 		}
 		keys = append(keys, m.Key)
 	}
-	for _, item := range s.view.Survey().Waiting {
+	waiting := s.view.Survey().Waiting
+	owners := signer.FutureOwners(saved, waiting)
+	for _, item := range waiting {
 		c := item.Change()
 		for _, m := range c.Add {
-			theirs := strings.EqualFold(m.Owner, owner) || m.Owner == "" && slices.Contains(keys, c.Replaced(m.Key))
-			if theirs && saved.Name(m.Key) == "" && !slices.Contains(keys, m.Key) {
+			if strings.EqualFold(cmp.Or(m.Owner, owners[m.Key]), owner) && saved.Name(m.Key) == "" && !slices.Contains(keys, m.Key) {
 				s.notef("This includes %s (key %s), whose addition %s still waits.", m.Name, m.Key.Short(), item.ID)
 				keys = append(keys, m.Key)
 			}

@@ -42,32 +42,55 @@ func (v *View) CheckRequest(c *roster.Change, now int64) error {
 
 // yieldsToAdmins refuses a request on anything that the admins are deciding for themselves.
 func (v *View) yieldsToAdmins(c *roster.Change) error {
-	r, subjects := v.Head.Roster, c.Subjects()
+	r := v.Head.Roster
 	if v.Frozen || !v.Tip.Roster.Authority().SameAdmins(r.Authority()) { // no admin could propose a revocation
 		return fmt.Errorf("%w: the log is frozen, or the admins are changing", roster.ErrUndelegated)
 	}
 	for _, n := range v.Nodes {
 		for i, id := range n.IDs {
-			other := &n.Changes[i]
-			revokes, shared := slices.Contains(other.Revoke, c.Warrant.Key), lists.Among(subjects, other.Names())
-			switch {
-			case other.Warrant != nil || !revokes && len(shared) == 0 || !v.waits(other, id):
-			case revokes:
-				return fmt.Errorf("%w: change %s would revoke the delegation, and waits", roster.ErrUndelegated, id.Short())
-			default:
-				return fmt.Errorf("%w: the admins' change %s names %s, and waits", roster.ErrUndelegated, id.Short(), r.Label(shared[0]))
+			if why := v.overlap(c, &n.Changes[i]); why != "" && v.waits(&n.Changes[i], id) {
+				return fmt.Errorf("%w: the admins' change %s %s, and waits", roster.ErrUndelegated, id.Short(), why)
 			}
 		}
 	}
-	for _, e := range c.Edit { // another tag could end a quarantine
-		if _, accused := v.Ledger.Removal(e.Key); accused {
-			return fmt.Errorf("%w: an admin has signed the removal of %s", roster.ErrUndelegated, r.Label(e.Key))
-		}
+	if key, accused := v.keepsAnAccused(c); accused {
+		return fmt.Errorf("%w: an admin has signed the removal of %s", roster.ErrUndelegated, r.Label(key))
 	}
 	if a := r.Authority(); len(v.Rejecters(c, c.ID())) > len(a.Admins)-a.K {
 		return fmt.Errorf("%w: too many admins have rejected this removal before", roster.ErrUndelegated)
 	}
 	return nil
+}
+
+// overlap says what an admins' change does that a request must wait for, if anything.
+func (v *View) overlap(c, other *roster.Change) string {
+	r := v.Tip.Roster
+	named := other.Names()
+	switch {
+	case other.Warrant != nil:
+		return ""
+	case slices.Contains(other.Revoke, c.Warrant.Key):
+		return "would revoke the delegation"
+	case c.OnlyAsksToRemove(): // which lands whole whatever else does, and may be of a stolen device
+	case slices.Contains(other.Revoked(), c.Warrant.Key):
+		return "would replace the delegation"
+	default:
+		named = slices.Concat(other.Concerns(), r.Forward(other).Concerns())
+	}
+	if shared := lists.Among(c.Subjects(), named); len(shared) > 0 {
+		return "names " + r.Label(shared[0])
+	}
+	return ""
+}
+
+// keepsAnAccused finds a device that a request edits though an admin has signed its removal. Another tag could end a quarantine.
+func (v *View) keepsAnAccused(c *roster.Change) (wire.Key, bool) {
+	for _, e := range c.Edit {
+		if _, accused := v.Ledger.Removal(e.Key); accused {
+			return e.Key, true
+		}
+	}
+	return wire.Key{}, false
 }
 
 func (v *View) waits(c *roster.Change, id wire.Hash) bool {
@@ -77,9 +100,35 @@ func (v *View) waits(c *roster.Change, id wire.Hash) bool {
 // A Pledge is an agent's note of a request that it has endorsed. It endorses no other with any of the same uses.
 // Any two quorums share an admin, so no use is spent twice, even by an order that no entry holds yet.
 type Pledge struct {
-	_      struct{} `cbor:",toarray"`
-	Uses   roster.Uses
+	_    struct{} `cbor:",toarray"`
+	Uses roster.Uses
+	// Change is zero for the uses that a lost record may have pledged to any change.
 	Change wire.Hash
+}
+
+// ForfeitUses pledges every use of the present delegations, since a quorum's approval of a request need not have reached this device.
+func (s *Signer) ForfeitUses() (delegates []string) {
+	for _, g := range slices.Concat(s.Head.Roster.Delegations(), s.Tip.Roster.Delegations()) {
+		if all := (Pledge{Uses: roster.Uses{Delegation: g.ID, End: g.Uses}}); !slices.Contains(s.Record.Pledges, all) {
+			s.Record.Pledges, delegates = append(s.Record.Pledges, all), append(delegates, g.Name)
+		}
+	}
+	return delegates
+}
+
+func (s *Signer) mayPledge(pledge Pledge) error {
+	for _, p := range s.Record.Pledges {
+		switch {
+		case p == pledge: // no earlier one overlaps it
+			return nil
+		case !p.Uses.Overlaps(pledge.Uses):
+		case p.Change == wire.Hash{}:
+			return fmt.Errorf("%w: this key's record was lost or restored, so it approves nothing until the delegation is renewed", roster.ErrUndelegated)
+		default:
+			return fmt.Errorf("%w: this key has approved another request with the same uses", roster.ErrUndelegated)
+		}
+	}
+	return nil
 }
 
 // Endorse adds the admin's approval to those of a delegate's change, unless they have it. If they are then a quorum, it may adopt the change.
@@ -90,8 +139,8 @@ func (s *Signer) Endorse(c *roster.Change, heard chain.Tally, adopt bool) (t cha
 		return t, err
 	}
 	pledge.Uses, heard.Change = c.Uses(), pledge.Change
-	if slices.ContainsFunc(s.Record.Pledges, func(p Pledge) bool { return p != pledge && p.Uses.Overlaps(pledge.Uses) }) {
-		return t, fmt.Errorf("%w: this key has approved another request with the same uses", roster.ErrUndelegated)
+	if err := s.mayPledge(pledge); err != nil {
+		return t, err
 	}
 	if t, err = s.Ledger.FreshApprovals(chain.Tally{}, heard); err != nil {
 		return t, err

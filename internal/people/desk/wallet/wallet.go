@@ -155,6 +155,8 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 			spared = append(spared, item.Clears()...)
 		case tap.Votes:
 			s.Press(item)
+		case !item.Approved && s.Misapplied(item) != nil:
+			return nil, s.Misapplied(item)
 		default:
 			approved = append(approved, item)
 		}

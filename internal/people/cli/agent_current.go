@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/delegation"
+)
+
+// A request travels faster than the admins' changes, so a device that has just started or been cut off may hear it
+// before a revocation. An agent therefore answers a request only once its device has since fetched all that the vouchers hold.
+
+const (
+	// levelFor is how long one such fetch counts, and retryLevel is the rest after one that fails.
+	levelFor, retryLevel = 5 * time.Second, time.Second
+	// settleFor is how long a request waits for news by way of the neighbours, where no fetch succeeds.
+	settleFor = 8 * time.Second
+	// mostNeighbours bounds the devices that a sole voucher asks.
+	mostNeighbours = 16
+)
+
+// A currency says how far an agent's view is known to be current. Its times are by the wall clock, which counts a sleep.
+type currency struct {
+	heard             map[wire.Hash]time.Time
+	levelled, retryAt time.Time
+	// stale says why the last fetch failed. Sealable means that enough vouchers answered all the same, as with a very long queue.
+	stale    error
+	sealable bool
+}
+
+// answerable returns the requests that the agent's view is current enough to judge, and why it holds any others back.
+func (g *agent) answerable(ctx context.Context, open []delegation.Request) ([]delegation.Request, error) {
+	c, now := &g.currency, time.Now().Round(0)
+	heard := map[wire.Hash]time.Time{}
+	for _, r := range open {
+		first, known := c.heard[r.Tally.Change]
+		if !known || first.After(now) {
+			first = now
+		}
+		heard[r.Tally.Change] = first
+	}
+	c.heard = heard
+	current := func(r delegation.Request) bool {
+		return !c.levelled.Before(heard[r.Tally.Change]) && now.Sub(c.levelled).Abs() < levelFor
+	}
+	if !lists.Every(open, current) && time.Now().After(c.retryAt) {
+		c.stale, c.sealable = g.level(ctx), false
+		if c.stale == nil {
+			c.levelled = now
+		} else {
+			brief, cancel := context.WithTimeout(ctx, retryLevel)
+			defer cancel()
+			c.sealable = g.quorumAnswers(brief, g.ledger) == nil
+			c.retryAt = time.Now().Add(retryLevel)
+		}
+	}
+	ready := lists.Filter(open, func(r delegation.Request) bool {
+		settled := time.Since(heard[r.Tally.Change]) >= settleFor
+		return current(r) || settled && (c.sealable || r.Change.OnlyAsksToRemove()) // a theft must not wait for the vouchers
+	})
+	if len(ready) == len(open) {
+		return ready, nil
+	}
+	return ready, c.stale
+}
+
+// level has the device fetch what a quorum of the other vouchers hold, or if there is no other, what its neighbours do.
+func (s *sitting) level(ctx context.Context) error {
+	status, err := s.svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	a := s.ledger.Roster().Authority().Sealing()
+	peers := lists.Filter(a.Vouchers, func(key wire.Key) bool { return key != status.Key && !s.ledger.Barred(key) })
+	needs := min(a.Q(), len(peers))
+	if a.IsVoucher(status.Key) && needs > 1 {
+		needs = min(needs, a.Q()-1)
+	}
+	if len(peers) == 0 {
+		for _, link := range status.Links[:min(len(status.Links), mostNeighbours)] {
+			peers = append(peers, link.Key)
+		}
+		needs = len(peers)
+	}
+	if level := askEach(ctx, peers, needs, s.svc.Level); level < needs {
+		return fmt.Errorf("this device may have missed a revocation, since only %d of the %d devices that it needs have shown what they hold", level, needs)
+	}
+	return nil
+}
