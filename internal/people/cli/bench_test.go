@@ -58,7 +58,7 @@ func rigIn(b *testing.B, org *chaintest.Org, name string) rig {
 	return r
 }
 
-func needed(b *testing.B, err error) {
+func needed(b testing.TB, err error) {
 	b.Helper()
 	if err != nil {
 		b.Fatal(err)

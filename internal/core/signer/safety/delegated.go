@@ -46,15 +46,17 @@ func (v *View) yieldsToAdmins(c *roster.Change) error {
 	if v.Frozen || !v.Tip.Roster.Authority().SameAdmins(r.Authority()) { // no admin could propose a revocation
 		return fmt.Errorf("%w: the log is frozen, or the admins are changing", roster.ErrUndelegated)
 	}
+	for _, e := range c.Edit { // another tag could end a quarantine
+		if _, accused := v.Ledger.Removal(e.Key); accused {
+			return fmt.Errorf("%w: an admin has signed the removal of %s", roster.ErrUndelegated, r.Label(e.Key))
+		}
+	}
 	for _, n := range v.Nodes {
 		for i, id := range n.IDs {
 			if why := v.overlap(c, &n.Changes[i]); why != "" && v.waits(&n.Changes[i], id) {
 				return fmt.Errorf("%w: the admins' change %s %s, and waits", roster.ErrUndelegated, id.Short(), why)
 			}
 		}
-	}
-	if key, accused := v.keepsAnAccused(c); accused {
-		return fmt.Errorf("%w: an admin has signed the removal of %s", roster.ErrUndelegated, r.Label(key))
 	}
 	if a := r.Authority(); len(v.Rejecters(c, c.ID())) > len(a.Admins)-a.K {
 		return fmt.Errorf("%w: too many admins have rejected this removal before", roster.ErrUndelegated)
@@ -81,16 +83,6 @@ func (v *View) overlap(c, other *roster.Change) string {
 		return "names " + r.Label(shared[0])
 	}
 	return ""
-}
-
-// keepsAnAccused finds a device that a request edits though an admin has signed its removal. Another tag could end a quarantine.
-func (v *View) keepsAnAccused(c *roster.Change) (wire.Key, bool) {
-	for _, e := range c.Edit {
-		if _, accused := v.Ledger.Removal(e.Key); accused {
-			return e.Key, true
-		}
-	}
-	return wire.Key{}, false
 }
 
 func (v *View) waits(c *roster.Change, id wire.Hash) bool {

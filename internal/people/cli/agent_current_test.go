@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+// A returningDevice has heard a request, and gets what else it missed only by asking the voucher.
+type returningDevice struct {
+	ledgerService
+	request  delegation.Request
+	missed   chain.Bundle
+	cutOff   bool
+	approved bool
+}
+
+func (d *returningDevice) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
+
+func (d *returningDevice) Requests(context.Context) (api.Requests, error) {
+	return api.Requests{Open: []delegation.Request{d.request}}, nil
+}
+
+func (d *returningDevice) Request(context.Context, delegation.Request) error {
+	d.approved = true
+	return nil
+}
+
+func (d *returningDevice) Answering(context.Context, []wire.Key) ([]wire.Key, error) { return nil, nil }
+
+func (d *returningDevice) Level(_ context.Context, keys []wire.Key) (_ []wire.Key, err error) {
+	if d.cutOff {
+		return nil, nil
+	}
+	if !d.missed.Empty() {
+		_, err = d.Add(d.missed)
+	}
+	return keys, err
+}
+
+func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	org.Append(org.Change(chaintest.Delegate(9, time.Now().Add(time.Hour))))
+	hire := roster.Change{Base: 1, Add: []roster.Member{chaintest.Device{Name: "new", Networks: []string{"clinic-1"}, Tags: []string{"staff"}}.Member(1)}}
+	hire = chaintest.Warrant(org.Head.Roster, hire, 0, time.Now())
+
+	other := signer.Admin{Key: org.Admins[0], Record: &signer.Record{}, Rand: rand.Reader}.Begin(org.Ledger())
+	item, err := other.Prepare(signer.Proposal{Change: roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}})
+	needed(t, errors.Join(err, other.Approve(item)))
+	revocation, err := other.Sign(signer.Options{})
+	needed(t, err)
+
+	for name, d := range map[string]*returningDevice{"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}} {
+		d.Ledger, d.request = org.Ledger(), delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}
+		admin := chaintest.AdminName(1)
+		keyFile := filepath.Join(t.TempDir(), admin)
+		needed(t, adminkey.Write(keyFile, admin, chaintest.Key(1, admin)))
+		s, err := newApp(Env{Stdout: io.Discard, Stderr: io.Discard}).sit(t.Context(), d, keyFile)
+		needed(t, err)
+		troubles := (&agent{sitting: s, delegates: true}).round(t.Context(), true)
+		if d.approved != (name == "missed nothing") {
+			t.Errorf("an agent that %s approved: %v, and said %v", name, d.approved, troubles)
+		}
+	}
+}
