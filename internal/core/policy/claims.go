@@ -15,8 +15,6 @@ import (
 // A Memory is what a device keeps of its last layout. A log in format 1 forgets a
 // removed gateway's subnets, and no log says which ones a device used to have business with.
 type Memory struct {
-	// Networks are the device's own.
-	Networks []string `json:"networks,omitempty"`
 	// Subnets are its claims, each as the vacancy that it is or would leave.
 	Subnets []roster.Vacancy `json:"subnets,omitempty"`
 	// Used are the subnets that its plain addresses have ever led to, and Moved the phones
@@ -93,7 +91,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	l.recall(last)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
-		l.Memory.Networks, l.Memory.Subnets = memory.Networks, memory.Subnets
+		l.Memory.Subnets = memory.Subnets
 	} else if l.steady = reflect.DeepEqual(l.Memory, memory); !l.steady {
 		l.Memory.Since = l.Since()
 	}
@@ -139,16 +137,16 @@ func allClaims(r *roster.Roster, memory Memory) (claims []Claim) {
 }
 
 // claim fills in Claims, Routes and Memory. A subnet stays claimed when a rule stops allowing
-// it, since programs go on sending to it, unless the device has moved out of a network.
+// it, or the device leaves its network, since programs go on sending to it.
 func (l *Layout) claim(o outlook, memory Memory) {
-	moved := slices.ContainsFunc(memory.Networks, func(name string) bool { return !o.me.In(name) })
 	all := allClaims(l.Roster, memory)
-	l.Memory, l.contest = Memory{Networks: o.me.Networks}, o.contest(all)
+	l.Memory, l.contest = Memory{}, o.contest(all)
 	for _, c := range all {
 		v := c.Member.Vacate(c.Hosts)
-		allowed := l.contest.holds(c)
-		remembered := func(old roster.Vacancy) bool { return old.Same(v) || old.Subnet == v.Subnet && old.FilledBy(c.Member) }
-		if !allowed && !c.Member.Shares(o.me) && (moved || !slices.ContainsFunc(memory.Subnets, remembered)) {
+		remembered := func(old roster.Vacancy) bool {
+			return old.Subnet.Overlaps(v.Subnet) && (old.Gateway == v.Gateway || slices.ContainsFunc(old.Networks, c.Member.In))
+		}
+		if !l.contest.holds(c) && !slices.ContainsFunc(memory.Subnets, remembered) {
 			continue
 		}
 		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, v)
@@ -160,7 +158,7 @@ func (l *Layout) claim(o outlook, memory Memory) {
 		if alias, ok := l.Roster.Alias(c.Member, c.Hosts); ok {
 			l.lookup.Insert(alias.Range, entrance{c.Member, alias})
 		}
-		if allowed && !l.Shadowed(c) {
+		if l.contest.open[c] && !l.Shadowed(c) {
 			l.Routes = append(l.Routes, c.End)
 			l.lookup.Insert(c.Hosts, entrance{c.Member, roster.Alias{Subnet: c.Hosts, Range: c.Hosts}})
 		}
@@ -177,6 +175,9 @@ func (l *Layout) Subnets() (all []netip.Prefix) {
 	}
 	return all
 }
+
+// Former reports whether only its memory makes this device claim some addresses.
+func (l *Layout) Former(hosts netip.Prefix) bool { return !l.contest.claims.OverlapsPrefix(hosts) }
 
 // Shadowed reports whether any of a claim's plain addresses stand for another gateway's machines, or might.
 func (l *Layout) Shadowed(c Claim) bool { return l.contest.shadowed(c) }

@@ -94,16 +94,35 @@ func TestARouteWithdrawnBeforeTheRemovalIsNotClosed(t *testing.T) {
 	s.leadsTo("far-gateway")
 }
 
-func TestASubnetStaysClaimedWhenItsRuleGoes(t *testing.T) {
+func TestASubnetStaysClaimedWhenItsNetworkOrRuleGoes(t *testing.T) {
 	s := twoClinics(t, 2)
 	s.edit(roster.MemberEdit{Key: s.key("gateway"), DropRoutes: imaging}, roster.MemberEdit{Key: s.key("laptop"), Leave: []string{"south"}})
-	if claims := s.gate.Layout(&s.view).Claims; len(claims) != 0 {
-		t.Errorf("a network that the device has left is still claimed: %v", claims)
-	}
+	s.leadsTo("no-rule")
 	s.rules("south", "network:north -> 192.168.7.9 any")
 	s.leadsTo("far-gateway")
 	s.rules("south", "any -> any any")
 	s.leadsTo("no-rule")
+}
+
+func TestTakingAccessAwayNeverRedirectsAnAddress(t *testing.T) {
+	s := twoClinics(t, 2)
+	s.rules("north", "any -> any any")
+	s.leadsTo("no-rule")
+	s.gate = NewGate() // a device that never had the access
+	s.leadsTo("no-rule")
+	if why := s.gate.Layout(&s.view).Ambiguity(netip.MustParseAddr("192.168.7.9")); why != "" {
+		t.Error(why)
+	}
+}
+
+func TestARememberedSubnetStaysClaimedWhenItIsWidened(t *testing.T) {
+	s, wider := twoClinics(t, 2), []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}
+	s.edit(roster.MemberEdit{Key: s.key("gateway"), DropRoutes: imaging}, roster.MemberEdit{Key: s.key("laptop"), Leave: []string{"south"}})
+	s.leadsTo("no-rule")
+	s.edit(roster.MemberEdit{Key: s.key("far-gateway"), DropRoutes: imaging, AddRoutes: wider})
+	if claims := s.gate.Layout(&s.view).Claims; len(claims) != 1 || claims[0].Hosts != wider[0] {
+		t.Errorf("it claims %v", claims)
+	}
 }
 
 func TestARoutedSubnetOnlyAnswersUnlessARuleNamesItsHost(t *testing.T) {

@@ -45,7 +45,8 @@ func (f *flow) end(other bool) *talker {
 	return &f.ends[0]
 }
 
-func (f *flow) open() bool { return f.answered && f.closed != both }
+// open is true only of a TCP connection.
+func (f *flow) open() bool { return f.ends != nil && f.answered && f.closed != both }
 
 // admitTCP judges a segment that belongs to no flow, given what the rules say of it. Nothing tells which end opened the connection
 // of one that is no SYN. It goes on only if either may have, and if it is sure to reach the machine that it began with.
@@ -120,13 +121,13 @@ func (p *Pass) guessesAgain(f *flow, h *header) bool {
 	return true
 }
 
-// continues reports whether a connection that its seeming opener may still open is the one that it was, whoever opened it.
-func (p *Pass) continues(key tuple, f *flow, opener, other End) bool {
+// continues reports whether a connection is the one that it was, and may be opened, whoever opened it.
+func (p *Pass) continues(key tuple, f *flow, opener, other End, mayOpen func(key tuple, opener, other End) bool) bool {
 	// What is left of a connection must not follow its address to another gateway.
 	if moved := f.opener != holder(opener) || f.other != holder(other); moved || p.orphaned(f, opener, other) {
 		return false
 	}
-	return f.certain || p.allows(key.reverse(), other, opener)
+	return mayOpen(key, opener, other) && (f.certain || mayOpen(key.reverse(), other, opener))
 }
 
 // orphaned reports whether one end of a connection died with the last daemon.
@@ -142,7 +143,7 @@ func (p *Pass) over(key tuple, f *flow) bool {
 	opener, _, _, refusal := p.place(key.src)
 	other, _, _, otherRefusal := p.place(key.dst)
 	if refusal == "" && otherRefusal == "" {
-		return p.flow(key, opener, other) != nil && !f.allowed
+		return p.flow(key, opener, other) != nil && !f.allowed && !f.undated
 	}
 	gone := func(a [4]byte, e End) bool {
 		return !p.layout.Holds(e) && p.Gone(addr(a)) != ""

@@ -15,15 +15,20 @@ import (
 
 // A contest holds the subnets that one device has business with, and decides what a plain address
 // means to it: the home network's machine, or else the only candidate. Between others it never chooses.
+// The subnets of its own networks compete whatever the rules say, so that taking access to one away redirects nothing.
 type contest struct {
 	home   string
 	claims bart.Table[[]Claim]
+	// open holds those that have a gateway, and that the rules connect with the device.
+	open map[Claim]bool
 }
 
 func (o outlook) contest(all []Claim) *contest {
-	t := &contest{home: o.me.Networks[0]}
+	t := &contest{home: o.me.Networks[0], open: map[Claim]bool{}}
 	for _, c := range all {
-		if o.touches(c.End) {
+		allowed := o.touches(c.End)
+		if allowed || c.Member.Shares(o.me) {
+			t.open[c] = allowed && !c.Vacant
 			alike, _ := t.claims.Get(c.Hosts)
 			t.claims.Insert(c.Hosts, append(alike, c))
 		}
@@ -77,18 +82,23 @@ func (t *contest) shadowed(c Claim) bool {
 	return false
 }
 
+// ambiguous reports whether several claims hold an address, and none wins.
+func (t *contest) ambiguous(address netip.Addr) bool { return t.meaning(single(address)).ambiguous() }
+
 // A meaning is where a subnet's plain addresses lead, for one device.
 type meaning struct {
 	subnet netip.Prefix
 	// used is what they lead to. If it is empty and unused is not, they are ambiguous.
 	used, unused []Claim
+	// open is true if packets can pass there.
+	open bool
 }
 
 func (t *contest) meaning(subnet netip.Prefix) meaning {
 	m := meaning{subnet: subnet}
 	for c := range t.overlapping(subnet) {
 		if !t.shadowed(c) {
-			m.used = append(m.used, c)
+			m.used, m.open = append(m.used, c), m.open || t.open[c]
 		} else if !c.Vacant || !slices.ContainsFunc(slices.Collect(t.overlapping(c.Hosts)), c.replacedBy) {
 			m.unused = append(m.unused, c)
 		}
@@ -99,11 +109,6 @@ func (t *contest) meaning(subnet netip.Prefix) meaning {
 func (c Claim) replacedBy(o Claim) bool { return !o.Vacant && c.Member.Shares(o.Member) }
 
 func (m meaning) ambiguous() bool { return len(m.used) == 0 && len(m.unused) > 0 }
-
-// open reports whether the addresses lead to a gateway that is still a member.
-func (m meaning) open() bool {
-	return slices.ContainsFunc(m.used, func(c Claim) bool { return !c.Vacant })
-}
 
 func (m meaning) warnings(r *roster.Roster) []string {
 	switch {
@@ -117,13 +122,10 @@ func (m meaning) warnings(r *roster.Roster) []string {
 
 // Ambiguity says why a plain address is refused as ambiguous, or "" if it is not.
 func (l *Layout) Ambiguity(address netip.Addr) string {
-	if _, _, ok := l.Locate(address); ok {
+	if _, _, ok := l.Locate(address); ok || !l.contest.ambiguous(address) {
 		return ""
 	}
-	subnet, _, ok := l.contest.claims.LookupPrefixLPM(single(address))
-	if !ok {
-		return ""
-	}
+	subnet, _, _ := l.contest.claims.LookupPrefixLPM(single(address))
 	m := l.contest.meaning(subnet)
 	return fmt.Sprintf("%s is refused as ambiguous, since %s could mean the subnet of %s: %s", address, subnet, either(slices.Concat(m.used, m.unused)), remedy(l.Roster, m.unused, address))
 }

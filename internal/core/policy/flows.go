@@ -38,6 +38,11 @@ type flow struct {
 	// certain is set if this gate, or one before a restart, saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
 	closed            [2]bool // by the opener, and by the other end
+	// session is set for a UDP flow that is noted. retell is when the partner is next told of it.
+	session bool
+	retell  time.Duration
+	// undated is set while a TCP connection waits for the date, without which its rule cannot be judged.
+	undated bool
 	// served is set once the other end has answered with anything but a reset.
 	served bool
 	// resumed is set if it is known from a note, and a later one may have been lost.
@@ -133,6 +138,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	f := &flow{
 		layout: p.generation, opener: holder(from), other: holder(to), alias: h.alias,
 		allowed: true, timed: p.timed, certain: h.role == opening && h.proto == TCP,
+		session: h.proto == UDP && h.dport != dnsPort, retell: now + retellAfter,
 	}
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
@@ -165,6 +171,9 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	if h.proto == TCP && h.intoSubnet && h.alias != f.alias {
 		return ErrEnded
 	}
+	if f.undated {
+		return ErrLapsed
+	}
 	if f.ends != nil {
 		p.sender = f.end(reply)
 		p.sender.via = h.via[0]
@@ -172,6 +181,14 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	}
 	if p.gate.ownStack && f.ends != nil && f.allowed {
 		p.linger(f, h, reply)
+	}
+	key := h.tuple
+	if reply {
+		key = key.reverse()
+	}
+	if f.session && p.now.Boot >= f.retell {
+		f.retell = p.now.Boot + retellAfter
+		p.gate.table.mirror.note(f.opening(key, p.now.Boot))
 	}
 	was, stage := f.closed, f.stage()
 	if f.touch(h, reply, p.now.Boot); !f.allowed {
@@ -181,10 +198,7 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	if p.gate.stackEnding && h.role == resetting {
 		f.closed = was // if it is lost, only the next gate can send it again
 	}
-	if key := h.tuple; f.certain && (f.stage() != stage || f.notedSilent) {
-		if reply {
-			key = key.reverse()
-		}
+	if f.certain && (f.stage() != stage || f.notedSilent) {
 		p.gate.table.note(f.opening(key, p.now.Boot))
 	}
 	return ""
@@ -193,6 +207,17 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 func (p *Pass) allows(key tuple, opener, other End) bool {
 	grant, ok := Allows(p.view, p.now, opener, other, key.service())
 	p.timed = p.timed || grant.Timed
+	return ok
+}
+
+// awaitsDate reports whether this device knows no date, and a rule would allow a flow at some date.
+func (p *Pass) awaitsDate(key tuple, opener, other End) bool {
+	if _, known := p.view.Date(p.now); known {
+		return false
+	}
+	_, ok := findGrant(p.view.Roster, opener, other, func(rule *roster.Rule) bool {
+		return serves(rule, key.service()) && !slices.Contains(p.view.Ended, rule.Ends)
+	})
 	return ok
 }
 
@@ -209,7 +234,7 @@ func (f *flow) changesWithTime(proto uint8) bool {
 	if f.allowed {
 		return f.timed
 	}
-	return proto != TCP
+	return proto != TCP || f.undated
 }
 
 // flow finds a live flow, and judges it again if its verdict may be out of date.
@@ -220,7 +245,12 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	}
 	if rosterChanged := f.layout != p.generation; rosterChanged || f.changesWithTime(key.proto) {
 		f.layout, p.timed = p.generation, false
-		f.allowed = p.allows(key, opener, other) && (key.proto != TCP || p.continues(key, f, opener, other))
+		if key.proto == TCP {
+			f.allowed = p.continues(key, f, opener, other, p.allows)
+			f.undated = !f.allowed && p.continues(key, f, opener, other, p.awaitsDate)
+		} else {
+			f.allowed = p.allows(key, opener, other)
+		}
 		f.timed = p.timed
 	}
 	return f
@@ -239,7 +269,7 @@ func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {
 	}
 	if len(t.flows) < MaxFlows && t.counts[f.opener] < MaxMemberFlows {
 		t.flows[key] = f
-		if t.counts[f.opener]++; f.certain {
+		if t.counts[f.opener]++; f.noted() {
 			t.note(f.opening(key, now))
 		}
 	}
@@ -284,8 +314,12 @@ func (t *flowTable) sweep(now time.Duration) {
 	}
 	t.nextSweep = now + sweepEvery
 	for key, f := range t.flows {
-		if now >= f.expires {
-			t.remove(key)
+		if now < f.expires {
+			continue
+		}
+		t.remove(key)
+		if f.session {
+			t.diary.note(Opening{Key: key.encode(), Stage: fellSilent})
 		}
 	}
 }

@@ -191,7 +191,7 @@ func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
 	if _, vacant := l.Vacancy(addr); vacant {
 		return ErrNoGateway
 	}
-	if l.contest.claims.Contains(addr) {
+	if l.contest.ambiguous(addr) {
 		return ErrAmbiguous
 	}
 	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {

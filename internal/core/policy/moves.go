@@ -204,7 +204,7 @@ func describe(r *roster.Roster, was, now meaning, sites []string) Move {
 		return say(true, "moves from %s to %s", either(was.used), either(now.used))
 	case moved && was.ambiguous():
 		return say(true, "starts leading to %s, where it could have meant %s", either(now.used), either(was.unused))
-	case moved, now.open() && !was.open():
+	case moved, now.open && !was.open:
 		others := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return site == now.used[0].Member.Networks[0] })
 		return say(false, "leads to %s, and not to the same numbers at %s", either(now.used), firstFew(others))
 	case !within(now.unused, was.unused):

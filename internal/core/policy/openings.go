@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Only a SYN says which end opened a TCP connection, and the rules depend on that. So a gate notes each, for the gate that follows a restart.
+// Only its first packet says which end opened a TCP connection or a UDP session, and the rules depend on that. So a gate notes each, for the gate that follows a restart.
 
-// An Opening says how a TCP connection began. It has a fixed size.
+// An Opening says how a TCP connection or a UDP session began. It has a fixed size.
 type Opening struct {
 	_ struct{} `cbor:",toarray"`
 	// Key holds the opener's address and the other end's, and then their ports.
@@ -20,7 +20,7 @@ type Opening struct {
 	Stage  Stage
 }
 
-// A Stage is how far a TCP connection has got.
+// A Stage is how far a TCP connection or a UDP session has got.
 type Stage uint8
 
 const (
@@ -28,10 +28,22 @@ const (
 	// finished is by both ends, though their last segments may have to be sent again.
 	finished
 	unanswered
+	// These two are UDP's.
+	talking
+	fellSilent
+)
+
+const (
+	// dnsPort's sessions are not noted, since each is one question and its answer.
+	dnsPort = 53
+	// retellAfter keeps a partner, which sees none of its datagrams, from forgetting a UDP session.
+	retellAfter = otherIdle / 3
 )
 
 func (f *flow) stage() Stage {
 	switch {
+	case f.session:
+		return talking
 	case f.closed == both:
 		return finished
 	case f.answered:
@@ -39,6 +51,9 @@ func (f *flow) stage() Stage {
 	}
 	return unanswered
 }
+
+// noted reports whether the gate keeps a note of who opened f.
+func (f *flow) noted() bool { return f.certain || f.session }
 
 func (t tuple) encode() (key [12]byte) {
 	copy(key[0:], t.src[:])
@@ -49,7 +64,11 @@ func (t tuple) encode() (key [12]byte) {
 }
 
 func (o Opening) tuple() tuple {
-	return tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
+	key := tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
+	if o.Stage >= talking {
+		key.proto = UDP
+	}
+	return key
 }
 
 // opening returns a note that is to be saved.
@@ -114,6 +133,10 @@ func (o Opening) flow(now time.Duration) *flow {
 	case finished:
 		f.answered, f.closed = true, both
 	case unanswered:
+	case talking:
+		return &flow{opener: f.opener, other: f.other, alias: f.alias, expires: f.expires, session: true}
+	default:
+		return &flow{opener: f.opener} // it has expired
 	}
 	return f
 }
@@ -130,6 +153,7 @@ func (g *Gate) EndStack() {
 func (g *Gate) Notes(afresh bool, now time.Duration) (notes []Opening, whole bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.table.sweep(now)
 	return g.table.read(&g.table.diary, afresh, now)
 }
 
@@ -145,7 +169,7 @@ func (t *flowTable) read(d *diary, afresh bool, now time.Duration) (notes []Open
 	}
 	notes = nil
 	for key, f := range t.flows {
-		if f.certain && now < f.expires {
+		if f.noted() && now < f.expires {
 			notes = append(notes, f.opening(key, now))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -42,6 +43,26 @@ func TestARuleHoldsOnlyFromItsStartUntilItsEnd(t *testing.T) {
 
 	s.now.Boot += time.Minute
 	s.want("", "far-laptop", s.udp("far-laptop", 1, "archive", 53))
+}
+
+func TestAConnectionUnderATimedRuleWaitsForTheDate(t *testing.T) {
+	for learned, want := range map[time.Duration]wire.Refusal{2 * time.Hour: "", 4 * time.Hour: ErrEnded} {
+		s := newSite(t, "archive")
+		s.gate.Resume(nil, false, 0, func() {})
+		s.rules("north", "any -> any tcp"+twoHours)
+		s.view.Origin = noon.Add(2 * time.Hour).UnixMilli()
+		s.want("", "laptop", s.tcp("laptop", 1, "archive", 22, flagSYN))
+		s.want("", "", s.tcp("archive", 22, "laptop", 1, flagSYN|flagACK))
+
+		s.restartFromDiary()
+		s.view.Origin = 0
+		pass, segment := s.gate.Begin(&s.view, s.now), s.tcp("archive", 22, "laptop", 1, flagACK)
+		if resets, verdict := pass.Ended(), pass.Check(segment, Local); len(resets) > 0 || verdict.Over || verdict.Refusal == "" {
+			t.Errorf("with no date: %d resets, and %+v", len(resets), verdict)
+		}
+		s.view.Origin = noon.Add(learned).UnixMilli()
+		s.want(want, "", segment)
+	}
 }
 
 func TestNoClockReopensARule(t *testing.T) {
