@@ -36,15 +36,14 @@ the guards last through a reboot by themselves. macOS has none.`,
 			if watch {
 				return a.keepGuard(cmd.Context())
 			}
-			saved, err := fence.Load(a.state)
-			if err != nil {
-				return withNext(err, "start the daemon, which writes it afresh")
-			}
-			if saved.Empty() {
-				a.notef("Nothing to guard: the device in %s has not been a member on TUN.", a.state)
+			saved, unread := fence.Load(a.state)
+			if unread != nil {
+				unread = withNext(unread, "start the daemon, which writes it afresh")
+			} else if saved.Empty() {
+				a.notef("Nothing to guard: %s holds no device, or one that runs in userspace.", a.state)
 			}
 			settings, err := hostconf.Load(a.state) // without them the guards are only stricter
-			return errors.Join(guard.Raise(saved, settings), err)
+			return errors.Join(unread, guard.Raise(saved, settings), err)
 		},
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "keep running, and repair the guards whenever the daemon is not there to")
@@ -58,10 +57,13 @@ func (a *app) keepGuard(ctx context.Context) error {
 	var unread, told []string
 	local := hostconf.File{Dir: a.state}
 	return guard.Watch(ctx, func() (netplan.Fence, hostconf.Settings) {
-		if next, err := fence.Load(a.state); err != nil {
-			unread = []string{err.Error()}
-		} else {
-			saved, unread = next, nil
+		next, err := fence.Load(a.state)
+		if err == nil || saved.Empty() {
+			saved = next
+		}
+		unread = nil
+		if err != nil {
+			unread = append(unread, err.Error())
 		}
 		settings, err := local.Read()
 		if err != nil {

@@ -43,13 +43,19 @@ type Endpoint struct {
 	Identity int `json:"identity,omitempty"`
 }
 
-// Load returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
+// Load returns the fence that the daemon last saved in a state directory. A device that has
+// lost its fence gets the one that its daemon would begin with, even beside an error.
 func Load(dir string) (netplan.Fence, error) {
 	saved, err := Read(dir)
-	if err != nil || saved.Fence.Empty() {
+	if saved.Fence.Lifted || saved.Fence.Empty() && !holdsDevice(dir) {
 		return saved.Fence, err
 	}
-	return UntilAdmitted(dir, saved.Fence), nil
+	return UntilAdmitted(dir, saved.Fence), err
+}
+
+func holdsDevice(dir string) bool {
+	_, err := store.LoadIdentity(dir)
+	return err == nil
 }
 
 // Read returns all that the file holds. It is empty if there is no file, or dir is "".

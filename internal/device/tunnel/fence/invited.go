@@ -66,7 +66,7 @@ func UntilAdmitted(dir string, f netplan.Fence) netplan.Fence {
 	} else if f.Empty() {
 		f.Pools = usual
 	}
-	f.Unsure = slices.Equal(f.Pools, usual)
+	f.Unsure, f.Lifted = slices.Equal(f.Pools, usual), false
 	for _, r := range ranges {
 		f.Pools = append(f.Pools, roster.Pool{Range: r})
 	}

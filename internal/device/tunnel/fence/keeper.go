@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/guard"
+	"qmesh/internal/device/tunnel/netplan"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/osnet"
 )
@@ -85,6 +86,8 @@ func (k *Keeper) save(l *policy.Layout) error {
 	if k.Host != nil {
 		next.Fence = UntilAdmitted(k.Dir, k.Saved.Fence).Follow(l)
 		next.Fence.Learned = k.Host.Learned()
+	} else if k.Ways != nil {
+		next.Fence = netplan.Fence{Lifted: true, Since: policy.Since{Device: l.Self}}
 	}
 	if k.Dir == "" || reflect.DeepEqual(next, k.Saved) {
 		return nil

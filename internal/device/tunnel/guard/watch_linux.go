@@ -3,6 +3,8 @@ package guard
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/wait"
@@ -34,12 +36,21 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 	k := keeper{host: h, names: osdns.ForWatch(daemonRuns)}
 	go k.names.Keep(ctx)
 	var learned netplan.Learned
+	var beside onlooker
+	var lifted bool
 	repeat(ctx, changed, 0, func() time.Duration {
+		f, settings := load()
 		if k.relieved() {
 			k.standDown()
+			warn(beside.look(h, f))
 			return k.pause()
 		}
-		f, settings := load()
+		if f.Lifted {
+			k.standDown()
+			lifted, learned = lifted || lift(h.standing(), f) == nil, netplan.Learned{}
+			return k.pause()
+		}
+		beside, lifted = onlooker{}, false
 		if k.fence.Empty() { // it takes over
 			learned = f.Learned
 			k.takeOver(f)
@@ -55,6 +66,43 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 		k.enforce(netplan.Situation{Settings: k.situation.Settings})
 	}
 	return h.close()
+}
+
+// lift takes down the guards of a device that has gone over to userspace. It leaves another member's.
+func lift(s netplan.Standing, f netplan.Fence) error {
+	if s.Position > 0 && s.Badge != netplan.Badge(f.Since) {
+		return nil
+	}
+	return Remove()
+}
+
+// An onlooker follows the proofs of a daemon, which cannot end them while it is paused or stuck.
+type onlooker struct{ vetoed []netplan.Proof }
+
+// look closes the LAN of each proof that has ended, once.
+func (o *onlooker) look(h *host, f netplan.Fence) (problems []string) {
+	if len(f.Subnets) == 0 {
+		return nil
+	}
+	local, err := h.scan(f.Extent())
+	if err != nil {
+		return []string{fmt.Sprintf("cannot list the local networks: %v", err)}
+	}
+	var vetoed []netplan.Proof
+	for _, p := range f.Proofs {
+		if _, stands := followProof(p, local); stands {
+			continue
+		}
+		if !slices.Contains(o.vetoed, p) {
+			if err := linuxfw.Veto(p.Network()); err != nil {
+				problems = append(problems, fmt.Sprintf("cannot close %s, which is no longer proved: %v", p.Hosts, err))
+				continue
+			}
+		}
+		vetoed = append(vetoed, p)
+	}
+	o.vetoed = vetoed
+	return problems
 }
 
 // relieved reports whether another process keeps the guards. Two would undo each other's work for ever.

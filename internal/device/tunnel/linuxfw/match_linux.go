@@ -87,6 +87,10 @@ func renew(set string) phrase {
 	return phrase{&expr.Dynset{SrcRegKey: 1, SetName: set, Operation: unix.NFT_DYNSET_OP_UPDATE}}
 }
 
+func nextHop(router netip.Addr) phrase {
+	return rule(phrase{&expr.Rt{Register: 1, Key: expr.RtNexthop4}}, is(router.AsSlice()...))
+}
+
 func conntrack(key expr.CtKey) phrase { return phrase{&expr.Ct{Key: key, Register: 1}} }
 
 // replyDirection is 1 in every byte, since the library sends four where the kernel reads one.

@@ -117,7 +117,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
 		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
 		hooked("take", nftables.ChainHookInput, r.at(early), r.take()...),
-		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.whileUnsure(toPrivate()...), r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
+		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.noRedirects(), r.whileUnsure(toPrivate()...), r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
 		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
 		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
 		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(
@@ -155,7 +155,7 @@ func toPrivate() (rules []phrase) {
 func (r ruleset) unsure(refuse []phrase) []phrase {
 	rules := []phrase{rule(to.in(nearbySet), back), rule(reply, back), rule(fromDaemon, back), rule(to.opening(netplan.DHCP[0]), back)}
 	for _, router := range r.Routers { // a gateway with one port routes a packet back out by the link that it came by
-		rules = append(rules, only(rule(phrase{&expr.Rt{Register: 1, Key: expr.RtNexthop4}}, is(router.AsSlice()...)), refuse)...)
+		rules = append(rules, only(nextHop(router), refuse)...)
 	}
 	return r.whileUnsure(slices.Concat(rules, []phrase{rule(hasMark(othersMark), back)}, refuse)...)
 }
@@ -306,7 +306,7 @@ func (r ruleset) arrive() []phrase {
 	if !r.Off {
 		rules = append(rules, rule(to.host(r.Address), jump("unwelcome")))
 	}
-	rules = append(append(rules, r.fromVacated()...), rule(from.notIn(fencedSet), accept))
+	rules = append(rules, rule(from.notIn(fencedSet), accept))
 	for _, n := range r.Neighbours {
 		rules = append(rules, rule(from.neighbour(n), accept))
 	}
@@ -430,18 +430,26 @@ func (r ruleset) acceptOwn() []phrase {
 
 // sort marks what this machine passes on for others. A bridge shows its frames to these chains under br_netfilter.
 func (r ruleset) sort() []phrase {
-	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
+	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, r.toExits(), queries(jump(stayChain)))
 	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)), rule(to.in(ownSet), jump(stayChain)))
 }
 
-// fromVacated keeps a former gateway from passing its subnet's packets for the mesh on to the LAN's router.
-// It comes before routing, which would redirect the sender there.
-func (r ruleset) fromVacated() (rules []phrase) {
-	for _, hosts := range r.Vacated {
-		elsewhere := append(to.address(), &expr.Range{Op: expr.CmpOpNeq, Register: 1, FromData: hosts.Addr().AsSlice(), ToData: netipx.PrefixLastIP(hosts).AsSlice()})
-		rules = append(rules, rule(from.hosts(hosts), to.in(fencedSet), elsewhere, jump("stray")))
+// toExits keeps the guards' hold on a packet that a router would take off its link.
+func (r ruleset) toExits() (rules []phrase) {
+	for _, router := range r.Exits {
+		rules = append(rules, rule(to.in(fencedSet), to.notHost(router), nextHop(router), accept))
 	}
 	return rules
+}
+
+// noRedirects keeps the kernel from telling a sender to take a guarded address to the router, which it does before any chain can refuse the packet.
+func (r ruleset) noRedirects() []phrase {
+	const icmpRedirect, quotedDestination = 5, 8 + 16
+	redirect := rule(proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpRedirect))
+	if !r.Address.IsValid() { // it knows no subnet yet
+		return []phrase{rule(redirect, drop)}
+	}
+	return []phrase{rule(redirect, transport(quotedDestination, 4), lookup(fencedSet, false), drop)}
 }
 
 // staysOnLink marks a packet that leaves by the link that it came by. Old kernels

@@ -23,11 +23,11 @@ type Fence struct {
 	Pools    []roster.Pool `json:"pools,omitempty"`
 	// Unsure is true if no invitation has named the Pools either, so that they are only the usual ones.
 	Unsure bool `json:"unsure,omitempty"`
+	// Lifted is true if the daemon last ran in userspace, where it has no guards.
+	Lifted bool `json:"lifted,omitempty"`
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
-	// Vacated are the Subnets that this device used to serve. Their machines may still send it their packets for the mesh.
-	Vacated []netip.Prefix `json:"vacated,omitempty"`
 	Since   policy.Since   `json:"since,omitzero"`
 	Learned
 }
@@ -62,6 +62,8 @@ func (p Proof) Network() Network { return Network{p.Hosts, p.Link, p.Own} }
 type Subnet struct {
 	Hosts   netip.Prefix `json:"hosts"`
 	Gateway string       `json:"gateway"`
+	// Former is true if no network or rule connects the device with it any more.
+	Former bool `json:"former,omitempty"`
 }
 
 // Follow returns the fence for a layout. It stays as it is for a device that has been removed, or holds no log or an older one.
@@ -78,12 +80,7 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	for _, c := range l.Claims {
 		if !l.Holds(c.End) && !seen[c.Hosts] {
 			seen[c.Hosts] = true
-			next.Subnets = append(next.Subnets, Subnet{c.Hosts, c.Member.Name})
-		}
-	}
-	for _, hosts := range slices.Concat(f.Vacated, f.Served) {
-		if seen[hosts] && !slices.Contains(next.Served, hosts) {
-			next.Vacated = append(next.Vacated, hosts)
+			next.Subnets = append(next.Subnets, Subnet{c.Hosts, c.Member.Name, l.Former(c.Hosts)})
 		}
 	}
 	if f.Since.Device != l.Self || !reflect.DeepEqual(next, f) {
@@ -132,7 +129,7 @@ func (s Standing) Widen(f Fence) Fence {
 	lacking, _ := b.IPSet() // all are valid
 	f.Since.Position, f.Subnets = s.Position, slices.Clip(f.Subnets)
 	for _, hosts := range lacking.Prefixes() {
-		f.Subnets = append(f.Subnets, Subnet{hosts, "a gateway"})
+		f.Subnets = append(f.Subnets, Subnet{Hosts: hosts, Gateway: "a gateway"})
 	}
 	return f
 }

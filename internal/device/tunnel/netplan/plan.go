@@ -20,7 +20,7 @@ const maxNeighbours = 64
 // A Plan is the machine's whole configuration. It follows from one rule:
 //
 // The guards own a packet if it bears an address of the mesh's ranges, or is for a routed subnet,
-// unless it stays on the link that it came by, or belongs to a flow that a local network began.
+// unless it stays on the link that it came by and goes to no router, or belongs to a flow that a local network began.
 // What they own goes by the tunnel, by a way that the plan lists, or not at all.
 type Plan struct {
 	Address netip.Addr
@@ -44,8 +44,8 @@ type Plan struct {
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
-	// Vacated are the Fence's. What their machines send for the mesh is not passed on.
-	Vacated []netip.Prefix
+	// Exits are the routers to which this machine passes on nothing that is fenced, even by the link that it came by.
+	Exits []netip.Addr
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -120,7 +120,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
 		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
-		Served: f.Served, Vacated: f.Vacated, Forwards: n.Forwards, Since: f.Since,
+		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
 	switch {
@@ -144,6 +144,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		p.judge(local.Network, f, s)
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
+	p.Exits = n.exits(p.Proved)
 	p.search(n.Search)
 	p.Reverse = reverseZones(p.Ranges)
 	p.keepNameServers(n, s, fenced, ranges)
@@ -245,9 +246,13 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 		named := func(e hostconf.Subnet) bool { return Holds(e.Hosts, hosts) && e.Link == local.Link.Name }
 		switch {
 		case served || slices.ContainsFunc(p.Proved, here):
-		case proved, s.TrustsNamedLinks && slices.ContainsFunc(s.Settings.Subnets, named):
+		case proved, (s.TrustsNamedLinks || subnet.Former) && slices.ContainsFunc(s.Settings.Subnets, named):
 			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
 		case pending || warned:
+		case subnet.Former:
+			warned = true
+			p.warn("%s on %s is out of reach, because those addresses once led through %s, and programs may still mean that clinic's machines. "+
+				"If none does, release them with 'qmesh local subnet %[1]s %[2]s'", hosts, local.Link.Name, subnet.Gateway)
 		default:
 			warned = true
 			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+
