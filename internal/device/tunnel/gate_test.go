@@ -151,6 +151,18 @@ func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 	})
 }
 
+func TestAPhoneCannotReachTheDaemonsPortThroughItsOwnTunnel(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		s := NewStock(t)
+		wrapped := Datagram(s.Member.Addr, s.Gateway.Member.Addr)
+		header.UDP(header.IPv4(wrapped).Payload()).SetDestinationPort(s.Gateway.LocalAddr().Port())
+		s.TUN.Outbound <- wrapped
+		if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr) != 1 {
+			t.Errorf("%d of its two datagrams arrived", s.Gateway.GotFrom(s.Member.Addr))
+		}
+	})
+}
+
 func TestOnlyTheDaemonsOwnDatagramsAreALoop(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		a := NewWorld(t, "a").Up("a")

@@ -129,6 +129,9 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 	for i, buf := range bufs {
 		packet := buf[ippacket.Headroom:]
 		verdict := pass.Check(packet, origin)
+		if verdict.Refusal == "" && t.loopedByPhone(&verdict, packet) {
+			verdict.Refusal = ErrLoop
+		}
 		if verdict.Refusal != "" {
 			if t.phones.names.Take(peer, packet) {
 				continue

@@ -22,6 +22,16 @@ func (t *Tunnel) looped(packet []byte) bool {
 	return ok && header.UDP(body).SourcePort() == t.port && ippacket.Addr(header.IPv4(packet).SourceAddress()) == t.filter.Self()
 }
 
+// loopedByPhone reports whether a packet that has passed the gate is one that a phone has sealed twice, because its
+// route to this daemon's port, or its partner's, leads into its own tunnel. The answer would go to its mesh address by the router.
+func (t *Tunnel) loopedByPhone(verdict *policy.Verdict, packet []byte) bool {
+	if verdict.To != nil || !verdict.From.Phone() {
+		return false
+	}
+	body, ok := ippacket.Payload(packet, policy.UDP, header.UDPMinimumSize)
+	return ok && header.UDP(body).DestinationPort() == t.port
+}
+
 // refuseLocal disposes of a packet from this device's stack that cannot leave.
 func (t *Tunnel) refuseLocal(v *view.View, packet []byte, refusal wire.Refusal) {
 	// The kernel's IPv6 chatter on every new interface is not worth counting.

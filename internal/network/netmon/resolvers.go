@@ -13,14 +13,14 @@ const MaxSearch = 8
 
 var domainName = regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
 
-// resolvers takes each IPv4 name server and each well-formed search domain once.
+// resolvers takes each name server and each well-formed search domain once.
 type resolvers struct {
 	servers []netip.Addr
 	search  []string
 }
 
 func (r *resolvers) addServer(text string) {
-	if a, err := netip.ParseAddr(text); err == nil && a.Is4() && !slices.Contains(r.servers, a) {
+	if a, err := netip.ParseAddr(text); err == nil && !slices.Contains(r.servers, a) {
 		r.servers = append(r.servers, a)
 	}
 }

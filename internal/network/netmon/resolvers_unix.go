@@ -13,7 +13,7 @@ import (
 // resolverFiles are the system's, and those in which a local stub lists the servers that it asks.
 var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
-// Resolvers returns the machine's IPv4 name servers and its search domains. It fails if this process cannot open any file just now.
+// Resolvers returns the machine's name servers and its search domains. It fails if this process cannot open any file just now.
 func Resolvers() (servers []netip.Addr, search []string, _ error) {
 	var r resolvers
 	for _, file := range resolverFiles {

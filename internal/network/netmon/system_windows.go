@@ -57,7 +57,7 @@ func Routers() (routers []Neighbour, _ error) {
 	return routers, err
 }
 
-// Resolvers returns the IPv4 name servers and the search domains of the machine's links.
+// Resolvers returns the name servers and the search domains of the machine's links.
 func Resolvers() (servers []netip.Addr, search []string, _ error) {
 	var r resolvers
 	all, err := adapters()

@@ -83,7 +83,7 @@ phone has moved to another gateway, or a route or an address range is added.`,
 	cmd.Flags().BoolVar(&o.inside, "inside", false, "reach the gateway only on its LAN, for a phone that never leaves the clinic")
 	cmd.Flags().BoolVar(&o.noNames, "no-names", false, "send no DNS through the mesh, so the phone cannot resolve the mesh's names")
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "reach the gateway only at the address that it announces to other sites")
-	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out other clinics' subnets that no rule opens yet; the phone sends to those in the clear")
+	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out the private addresses that no rule opens yet; the phone sends to those in the clear")
 	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when neither the gateway nor a hub answers")
 	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
@@ -110,6 +110,9 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 		return withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
 	case !m.Phone():
 		return fmt.Errorf("%s runs qmesh, and needs no settings", m.Name)
+	case l.Barred(m.Via):
+		return withNext(fmt.Errorf("its gateway %s is removed, and the log has not moved its phones yet, so the settings would name the removed key", r.Label(m.Via)),
+			"try again once 'qmesh pending' no longer lists that removal")
 	}
 	roams := r.Format() >= roamingFormat && o.Endpoint == "" && !o.inside && !o.outside
 	if o.Endpoint, err = a.gatewayEndpoint(ctx, svc, r, m.Via, o); err != nil {
@@ -129,6 +132,9 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 	}
 	if settings.Covered > 0 {
 		a.notef("To fit the code of %s, wider ranges stand for %d subnets of other clinics. The file from --text lists each one.", m.Name, settings.Covered)
+	}
+	if o.Names && !settings.Names {
+		a.notef("%s will not resolve the mesh's names: with no hub besides its gateway, it would lose all DNS whenever that is out of reach. To give it names, add a second server with --dns ADDRESS.", m.Name)
 	}
 	return a.emit(settings.Text, o.code)
 }

@@ -24,6 +24,7 @@ import (
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/notify"
+	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/userspace"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/people/metrics"
@@ -62,7 +63,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	f, t := cmd.Flags(), &u.config.Tunnel
 	f.StringVar(&u.listen, "listen", "", fmt.Sprintf("listen on `ADDR:PORT` (default: the endpoint's port, or %d)", transport.DefaultPort))
 	f.StringArrayVar(&u.config.Endpoints, "endpoint", nil, endpointHelp+"; replaces those given to init or join")
-	f.BoolVar(&t.Userspace, "userspace", false, "use no TUN interface, and need no root")
+	f.BoolVar(&t.Userspace, "userspace", !guard.FailsClosed, "use no TUN interface, and need no root")
 	f.StringArrayVar(&u.forwards, "forward", nil, "carry a local port into the mesh: `PROTO/LOCAL:PORT=DEVICE:PORT`; repeatable")
 	f.StringArrayVar(&u.exposes, "expose", nil, "carry a mesh port out to a host: `PROTO/PORT=HOST:PORT`; repeatable")
 	f.StringVar(&t.Socks5, "socks5", "", "serve a SOCKS5 proxy into the mesh on `ADDR:PORT`")

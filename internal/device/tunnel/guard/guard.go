@@ -36,6 +36,9 @@ const (
 	onLinux, hasFilter = runtime.GOOS == "linux", runtime.GOOS != "darwin"
 )
 
+// FailsClosed is false on a system where packets for the mesh leave in the clear once a TUN interface has gone.
+const FailsClosed = hasFilter
+
 var errSecondDaemon = errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
 
 // A Device is the daemon's TUN interface.

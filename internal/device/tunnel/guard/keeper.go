@@ -3,6 +3,7 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -84,6 +85,7 @@ func (k *keeper) look() {
 		return
 	}
 	was := k.local
+	servers = slices.DeleteFunc(servers, netip.Addr.Is6) // the mesh has no addresses there
 	k.local.NameServers, k.local.Search, k.local.Forwards = servers, search, forwards()
 	k.unplanned = k.unplanned || !reflect.DeepEqual(was, k.local)
 }

@@ -444,12 +444,12 @@ func (r ruleset) toExits() (rules []phrase) {
 
 // noRedirects keeps the kernel from telling a sender to take a guarded address to the router, which it does before any chain can refuse the packet.
 func (r ruleset) noRedirects() []phrase {
-	const icmpRedirect, quotedDestination = 5, 8 + 16
+	const icmpRedirect = 5
 	redirect := rule(proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpRedirect))
 	if !r.Address.IsValid() { // it knows no subnet yet
 		return []phrase{rule(redirect, drop)}
 	}
-	return []phrase{rule(redirect, transport(quotedDestination, 4), lookup(fencedSet, false), drop)}
+	return []phrase{rule(redirect, to.in(fencedSet), drop)} // any other sender's packet is routed into the tunnel
 }
 
 // staysOnLink marks a packet that leaves by the link that it came by. Old kernels

@@ -24,9 +24,9 @@ func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *net
 	for _, server := range slices.Compact(servers) {
 		switch {
 		case !fenced.Contains(server) || n.owns(server):
+		case ranges.Contains(server) && !n.onLink(server): // it is named by its mesh address, which nothing here has
 		case s.Settings.OpensDNS(server) && server != p.Resolver:
 			p.NameServers = append(p.NameServers, dnsTo(server, 0)...)
-		case ranges.Contains(server) && !n.onLink(server): // it is named by its mesh address, which nothing here has
 		default:
 			p.withhold(server, s)
 		}
@@ -75,18 +75,25 @@ func Within(name, suffix string) bool { return strings.HasSuffix("."+name, "."+s
 const maxReverse = 224
 
 // reverseZones returns the zones of in-addr.arpa that hold just these addresses, the widest first.
-func reverseZones(ranges []netip.Prefix) (zones []string) {
+// There may be room for only some, so those with an address that has been given out come before all the rest.
+func reverseZones(ranges []netip.Prefix, given *netipx.IPSet) (zones []string) {
+	var unused []string
 	for _, r := range slices.SortedStableFunc(slices.Values(ranges), func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }) {
 		octets := (r.Bits() + 7) / 8
-		for a := r.Addr(); a.Is4() && r.Contains(a) && len(zones) < maxReverse; a = netipx.PrefixLastIP(netip.PrefixFrom(a, 8*octets)).Next() {
+		for a := r.Addr(); a.Is4() && r.Contains(a); a = netipx.PrefixLastIP(netip.PrefixFrom(a, 8*octets)).Next() {
 			zone := "in-addr.arpa"
 			for _, octet := range a.AsSlice()[:octets] {
 				zone = strconv.Itoa(int(octet)) + "." + zone
 			}
-			zones = append(zones, zone)
+			if given.OverlapsPrefix(netip.PrefixFrom(a, 8*octets)) {
+				zones = append(zones, zone)
+			} else {
+				unused = append(unused, zone)
+			}
 		}
 	}
-	return zones
+	zones = append(zones, unused...)
+	return zones[:min(len(zones), maxReverse)]
 }
 
 // MeshNames returns what marks a name as the mesh's. Anything may follow a suffix of several labels. One label alone

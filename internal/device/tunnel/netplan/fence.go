@@ -167,12 +167,7 @@ func (f Fence) enclose(n Neighbourhood) (fenced, ranges *netipx.IPSet) {
 	for _, needed := range slices.Concat(n.Routers, n.NameServers) {
 		b.Remove(needed)
 	}
-	for _, pool := range f.Pools {
-		b.AddRange(netipx.IPRangeFrom(pool.Range.Addr(), pool.Last))
-		if aliased := pool.Aliased(); aliased.IsValid() {
-			b.AddRange(aliased)
-		}
-	}
+	b.AddSet(f.given())
 	ranges, _ = b.IPSet() // it leaves out a prefix that is not valid
 	for _, subnet := range f.Subnets {
 		b.AddPrefix(subnet.Hosts)
@@ -183,6 +178,19 @@ func (f Fence) enclose(n Neighbourhood) (fenced, ranges *netipx.IPSet) {
 	b.Remove(Broadcast)
 	fenced, _ = b.IPSet()
 	return fenced, ranges
+}
+
+// given returns the addresses of the mesh's ranges that the log has given out.
+func (f Fence) given() *netipx.IPSet {
+	var b netipx.IPSetBuilder
+	for _, pool := range f.Pools {
+		b.AddRange(netipx.IPRangeFrom(pool.Range.Addr(), pool.Last))
+		if aliased := pool.Aliased(); aliased.IsValid() {
+			b.AddRange(aliased)
+		}
+	}
+	set, _ := b.IPSet() // it leaves out a range that is not valid
+	return set
 }
 
 // Broadcast is no host's, whatever route holds it.

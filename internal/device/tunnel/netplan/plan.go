@@ -146,7 +146,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Exits = n.exits(p.Proved)
 	p.search(n.Search)
-	p.Reverse = reverseZones(p.Ranges)
+	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)
 	p.serve(n, s.Settings.Subnets)
 	if p.Unsure {

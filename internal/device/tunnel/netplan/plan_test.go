@@ -140,3 +140,29 @@ func TestAnOpeningBesideTheMachinesOwnAddressLeavesNoRouteThatCannotHold(t *test
 		t.Error(routes)
 	}
 }
+
+func TestTheReverseZonesOfMembersComeFirst(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	f.Pools = append(f.Pools, roster.Pool{Range: netip.MustParsePrefix("10.64.0.0/11")})
+	if first := netplan.New(f, netplan.Neighbourhood{}, netplan.Situation{}).Reverse[0]; first != "96.100.in-addr.arpa" {
+		t.Errorf("%s comes first", first)
+	}
+}
+
+func TestTheOwnersWordTakesNoMeshAddressBeyondTheRouter(t *testing.T) {
+	word := hostconf.Settings{DNS: []netip.Prefix{netip.MustParsePrefix("100.0.0.0/8")}}
+	if p := netplan.New(plantest.Fence(2, 4), plantest.LAN("10.0.0.5/24", "10.0.0.1", "100.96.0.2"), netplan.Situation{Settings: word}); p.NameServers != nil {
+		t.Errorf("it opens %v", p.NameServers)
+	}
+}
+
+func TestTheOwnerCanReleaseOnlyAFormerSubnet(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	for _, former := range []bool{false, true} {
+		f.Subnets[0].Former = former
+		p := netplan.New(f, plantest.LAN("192.168.1.5/24", "192.168.1.1"), netplan.Situation{Settings: plantest.Named("192.168.1.0/24", "eth0")})
+		if released := p.Proved != nil; released != former {
+			t.Errorf("former: %t; released: %t", former, released)
+		}
+	}
+}

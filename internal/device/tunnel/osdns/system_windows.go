@@ -76,14 +76,14 @@ func setRules(wanted rules) error {
 	return errors.Join(localErr, policyErr)
 }
 
-// hold leaves just the wanted rules of ours in the table. It never leaves group policy's with ours alone, which would switch off other programs' local rules.
+// hold leaves just the wanted rules of ours in the table. It never leaves group policy's empty or with ours alone, which would switch off the local rules.
 func (t table) hold(wanted rules) (changed bool, _ error) {
 	held, others, err := t.read()
 	unused := t == policyTable && others == 0
 	if unused {
 		wanted = rules{}
 	}
-	if err != nil || reflect.DeepEqual(held, wanted) {
+	if err != nil || reflect.DeepEqual(held, wanted) && (!unused || !t.exists()) {
 		return false, err
 	}
 	for name, r := range wanted {
@@ -98,6 +98,14 @@ func (t table) hold(wanted rules) (changed bool, _ error) {
 		err = errors.Join(err, registry.DeleteKey(registry.LOCAL_MACHINE, string(t)))
 	}
 	return err == nil, err
+}
+
+func (t table) exists() bool {
+	key, err := registry.OpenKey(registry.LOCAL_MACHINE, string(t), registry.READ)
+	if err == nil {
+		key.Close()
+	}
+	return err == nil
 }
 
 func (t table) path(name string) string { return string(t) + `\` + name }

@@ -39,5 +39,12 @@ func TestTheRulesFollowGroupPolicysTableAndNeverKeepItAlive(t *testing.T) {
 	if _, err := registry.OpenKey(registry.LOCAL_MACHINE, string(policyTable), registry.READ); err == nil {
 		t.Error("an empty table of group policy's still overrides the local one")
 	}
+	empty, _, err := registry.CreateKey(registry.LOCAL_MACHINE, string(policyTable), registry.READ)
+	expect(err, z.rules(), rules{})
+	empty.Close()
+	expect(m.set(z), z.rules(), rules{})
+	if _, err := registry.OpenKey(registry.LOCAL_MACHINE, string(policyTable), registry.READ); err == nil {
+		t.Error("the empty table that a domain has left overrides the local one")
+	}
 	expect(RemoveRules(), rules{}, rules{})
 }

@@ -14,12 +14,16 @@ import (
 
 // A tunnelled is what a phone must not send in the clear. The app's list is fixed, and a later rule
 // may open any of the mesh's ranges and subnets to the phone, so it holds them all.
+// It holds the private blocks too, from which a later subnet or range will almost surely come.
 type tunnelled struct {
 	ranges []netip.Prefix
 	// subnets has those first that most need to be listed one by one, since a Wi-Fi's own route can win over a wider one.
 	subnets []netip.Prefix
 	// endpoints stay outside, or wg-quick would route the tunnel into itself.
 	endpoints []netip.Addr
+	// blocks leave out only what the phone cannot do without. A LAN's own route wins over them under wg-quick, so they
+	// can hold the gateway's address on its LAN, which is a stranger's on another.
+	blocks []netip.Prefix
 }
 
 func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
@@ -57,12 +61,39 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 		return cmp.Or(need[b]-need[a], rarity(a)-rarity(b), netipx.ComparePrefix(a, b))
 	})
 	t.subnets = slices.Compact(t.subnets)
-	for _, endpoint := range o.endpoints() {
+	if t.endpoints = addressesOf(o.endpoints()); o.OwnSubnets {
+		return t
+	}
+	needed := t.endpoints
+	if len(o.Hubs) > 0 {
+		needed = addressesOf(o.endpoints()[1:])
+	}
+	outside, _ := netip.ParseAddr(o.DNS) // there may be none
+	t.blocks = without(privateBlocks, append(slices.Clip(needed), outside.Unmap()))
+	return t
+}
+
+func addressesOf(endpoints []string) (addresses []netip.Addr) {
+	for _, endpoint := range endpoints {
 		if a, err := netip.ParseAddrPort(endpoint); err == nil {
-			t.endpoints = append(t.endpoints, a.Addr())
+			addresses = append(addresses, a.Addr())
 		}
 	}
-	return t
+	return addresses
+}
+
+// without takes some addresses out of each prefix.
+func without(prefixes []netip.Prefix, holes []netip.Addr) (parts []netip.Prefix) {
+	for _, p := range prefixes {
+		var b netipx.IPSetBuilder
+		b.AddPrefix(p)
+		for _, hole := range holes {
+			b.Remove(hole)
+		}
+		rest, _ := b.IPSet() // it passes over a hole that is not valid
+		parts = append(parts, rest.Prefixes()...)
+	}
+	return parts
 }
 
 var privateBlocks = []netip.Prefix{netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("172.16.0.0/12"), netip.MustParsePrefix("10.0.0.0/8")}
@@ -106,17 +137,9 @@ func (t tunnelled) list(exact int) (list []netip.Prefix) {
 		named = append(lists.Without(cover(t.subnets), named), named...)
 	}
 	listed := map[netip.Prefix]bool{}
-	for _, p := range slices.Concat(t.ranges, named) {
-		var b netipx.IPSetBuilder
-		b.AddPrefix(p)
-		for _, endpoint := range t.endpoints {
-			b.Remove(endpoint)
-		}
-		rest, _ := b.IPSet() // all are valid
-		for _, part := range rest.Prefixes() {
-			if !listed[part] {
-				listed[part], list = true, append(list, part)
-			}
+	for _, p := range append(without(slices.Concat(t.ranges, named), t.endpoints), t.blocks...) {
+		if !listed[p] {
+			listed[p], list = true, append(list, p)
 		}
 	}
 	return list

@@ -74,7 +74,7 @@ type Options struct {
 	// Endpoint is where its gateway listens. With no Hubs, the phone looks only there.
 	Endpoint string
 	Hubs     []Hub
-	// OwnSubnets leaves out the other clinics' addresses that no rule opens to the phone yet.
+	// OwnSubnets leaves out the private blocks, and the other clinics' addresses that no rule opens to the phone yet.
 	OwnSubnets bool
 	// Names has the phone ask its gateway for every name, provided that a hub or DNS can answer in the gateway's place.
 	Names bool
@@ -97,6 +97,8 @@ type Settings struct {
 	Text string
 	// Covered counts the subnets for which wider prefixes stand.
 	Covered int
+	// Names is true if the phone can resolve the mesh's names.
+	Names bool
 }
 
 // Config returns a phone's settings. With no key it returns only those that can change, which hold no secret.
@@ -123,7 +125,7 @@ func Config(r *roster.Roster, m *roster.Member, key *ecdh.PrivateKey, o Options)
 	if err := checkResolver(o.DNS, allowed); err != nil {
 		return Settings{}, err
 	}
-	return Settings{f.text(allowed), len(t.subnets) - exact}, nil
+	return Settings{f.text(allowed), len(t.subnets) - exact, o.Names && f.nameServers() != nil}, nil
 }
 
 // checkResolver refuses one inside the tunnel, since it is to work whenever the gateway is out of reach.

@@ -19,6 +19,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
+const blocks = ", 192.168.0.0/16, 172.16.0.0/12, 10.0.0.0/8\n"
+
 func config(r *roster.Roster, key *ecdh.PrivateKey, o Options) (string, error) {
 	m, _ := r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
 	s, err := Config(r, m, key, o)
@@ -33,7 +35,7 @@ func TestConfig(t *testing.T) {
 	key := chaintest.TunnelKey(1, "phone")
 	for _, endpoint := range []string{"192.0.2.7:41820", "[2001:db8::7]:1", "gateway.example:65535"} {
 		text, err := config(r, key, Options{Endpoint: endpoint})
-		if want := "Endpoint = " + endpoint + "\nAllowedIPs = 100.96.0.0/12\n"; err != nil || !strings.Contains(text, want) {
+		if want := "Endpoint = " + endpoint + "\nAllowedIPs = 100.96.0.0/12" + blocks; err != nil || !strings.Contains(text, want) {
 			t.Errorf("%s: %v\n%s", endpoint, err, text)
 		}
 	}
@@ -55,8 +57,28 @@ func TestTheEndpointStaysOutOfTheTunnel(t *testing.T) {
 	}})
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/30")}}}}))
 	text, err := config(org.Head.Roster, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "192.168.1.2:41820"})
-	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/31, 192.168.1.3/32\n") {
+	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/31, 192.168.1.3/32, ") || tunnels(text, "192.168.1.2") {
 		t.Errorf("%v\n%s", err, text)
+	}
+}
+
+func tunnels(config, address string) bool {
+	return slices.ContainsFunc(strings.Split(regexp.MustCompile(`AllowedIPs = (.*)`).FindStringSubmatch(config)[1], ", "), func(p string) bool {
+		return netip.MustParsePrefix(p).Contains(netip.MustParseAddr(address))
+	})
+}
+
+func TestACodeCoversLaterSubnetsAndItsGatewaysOwnAddress(t *testing.T) {
+	r := ruledOut(t, "home").Head.Roster
+	hub, _ := r.ByName("router")
+	text, err := config(r, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "192.168.1.2:41820", Hubs: []Hub{{hub, "10.0.0.7:1"}}, DNS: "172.16.0.53"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for address, want := range map[string]bool{"192.168.1.2": true, "192.168.9.9": true, "172.31.0.1": true, "10.0.0.8": true, "10.0.0.7": false, "172.16.0.53": false, "192.0.2.1": false} {
+		if tunnels(text, address) != want {
+			t.Errorf("%s is on the wrong side of the tunnel", address)
+		}
 	}
 }
 
@@ -77,7 +99,7 @@ func ruledOut(t *testing.T, clinic string) *chaintest.Org {
 
 func TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt(t *testing.T) {
 	text, err := config(ruledOut(t, "home").Head.Roster, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "192.0.2.7:1"})
-	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/24\n") {
+	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/24"+blocks) {
 		t.Errorf("%v\n%s", err, text)
 	}
 }

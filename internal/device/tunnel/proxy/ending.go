@@ -5,14 +5,20 @@ import (
 	"net"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // The kernel closes a dead process's sockets as if their streams were complete. So each
 // socket that carries a stream is born to end in a reset, and only finish lets it end cleanly.
 
+// patient lets a silent connection outlast an outage of its machine for about a day, as it does in the mesh. Go's default is 150 s.
+var patient = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute, Interval: 12 * time.Minute, Count: 120}
+
 // Listen is net.Listen for Streams and Socks5. Its connections inherit that from it.
 func Listen(address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: resetOnClose}).Listen(context.Background(), "tcp", address)
+	config := net.ListenConfig{Control: resetOnClose, KeepAliveConfig: patient}
+	config.SetMultipathTCP(false) // which ignores a zero linger, and would end a failed stream cleanly
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // Outside connects from this machine's own network.
@@ -27,7 +33,7 @@ func OutsideBy(link, proto, address string) Dialer {
 		return resetOnClose(network, address, raw)
 	}
 	return func(ctx context.Context) (net.Conn, error) {
-		return (&net.Dialer{Control: control}).DialContext(ctx, proto, address)
+		return (&net.Dialer{Control: control, KeepAliveConfig: patient}).DialContext(ctx, proto, address)
 	}
 }
 

@@ -17,15 +17,20 @@ import (
 )
 
 const (
-	// A phone waits about 5 s for one name server, so two of this machine's get their turn.
-	maxUpstreams, upstreamPatience = 2, 2 * time.Second
-	maxDatagram                    = phoneMTU - header.IPv4MinimumSize - header.UDPMinimumSize
+	// A phone waits about 5 s for one name server, so there is time for two of this machine's that are silent.
+	silentUpstreams, upstreamPatience = 2, 2 * time.Second
+	maxDatagram                       = phoneMTU - header.IPv4MinimumSize - header.UDPMinimumSize
+	headerSize                        = 12
 	// The third byte of a message holds the truncated flag, and the fourth the other two.
 	truncatedFlag, recursionFlag, codeMask = 0x02, 0x80, 0x0f
 )
 
 func refused(answer []byte) bool {
 	return dns.RCode(answer[3]&codeMask) == dns.RCodeRefused
+}
+
+func failed(answer []byte) bool {
+	return dns.RCode(answer[3]&codeMask) == dns.RCodeServerFailure
 }
 
 // forward asks this machine's own name servers. If none answers, it returns the refusal as a failure, on which the phone asks its next server.
@@ -35,9 +40,11 @@ func forward(ctx context.Context, r *roster.Roster, network string, query, refus
 		return slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == a })
 	})
 	refusal[3] &^= codeMask
-	for _, server := range servers[:min(len(servers), maxUpstreams)] {
+	ctx, cancel := context.WithTimeout(ctx, silentUpstreams*upstreamPatience)
+	defer cancel()
+	for _, server := range servers {
 		switch answer := exchange(ctx, network, server, query); {
-		case !bytes.HasPrefix(answer, query[:2]):
+		case !bytes.HasPrefix(answer, query[:2]), len(answer) < headerSize, refused(answer), failed(answer):
 		case network == "udp" && len(answer) > maxDatagram:
 			refusal[2] |= truncatedFlag
 			return refusal

@@ -54,7 +54,9 @@ func (r *ForPhones) addresses(phone *roster.Member) []netip.Addr {
 const (
 	// These bound the queries and connections that are open at once.
 	maxOpen, maxOpenForPhone = 512, 64
-	phoneMTU                 = 1280
+	// A connection can stay idle, so it gets a place only while fewer than these are taken.
+	maxStreams, maxStreamsForPhone = maxOpen / 2, maxOpenForPhone / 4
+	phoneMTU                       = 1280
 )
 
 // ForPhones answers stock WireGuard phones: for the mesh's names as each may see them, and for any other by asking this machine's own name servers.
@@ -99,7 +101,7 @@ func (r *ForPhones) Take(from wire.Key, packet []byte) bool {
 		r.streamsAt(address).take(packet)
 	case header.UDP(body).DestinationPort() != names.Port:
 		return false
-	case r.enter(from):
+	case r.enter(from, maxOpen, maxOpenForPhone):
 		request := header.IPv4(bytes.Clone(packet))
 		go func() {
 			defer r.leave(from)
@@ -147,19 +149,19 @@ func (r *ForPhones) streamsAt(address netip.Addr) *streams {
 	if r.streams[address] == nil && r.ctx.Err() == nil {
 		r.streams[address] = serveStreams(r.ctx, address, phoneMTU, r.deliver, func(c net.Conn) {
 			source, _ := netip.ParseAddrPort(fmt.Sprint(c.RemoteAddr())) // with none, it is no phone's
-			if phone, ok := r.phoneAt(source.Addr()); ok && r.enter(phone.Key) {
+			if phone, ok := r.phoneAt(source.Addr()); ok && r.enter(phone.Key, maxStreams, maxStreamsForPhone) {
 				defer r.leave(phone.Key)
-				names.Converse(r.ctx, c, func(query []byte) []byte { return r.answer(phone.Key, "tcp", query) })
+				converse(r.ctx, c, func(query []byte) []byte { return r.answer(phone.Key, "tcp", query) })
 			}
 		})
 	}
 	return r.streams[address]
 }
 
-func (r *ForPhones) enter(phone wire.Key) bool {
+func (r *ForPhones) enter(phone wire.Key, most, mostForPhone int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.total == maxOpen || r.open[phone] == maxOpenForPhone || r.ctx.Err() != nil {
+	if r.total >= most || r.open[phone] >= mostForPhone || r.ctx.Err() != nil {
 		return false
 	}
 	r.total++

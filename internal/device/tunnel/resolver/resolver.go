@@ -4,6 +4,7 @@ package resolver
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
@@ -14,7 +15,11 @@ import (
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/proxy"
+	"qmesh/internal/device/tunnel/usernet"
 )
+
+// maxOwnStreams bounds the TCP connections from this device's own programs.
+const maxOwnStreams = 256
 
 // A Resolver answers at the resolver's address. Few devices ever ask by TCP, so the network stack for that is built by the first segment.
 type Resolver struct {
@@ -25,6 +30,9 @@ type Resolver struct {
 
 	once    sync.Once
 	streams *streams // nil if Close came first
+
+	mu   sync.Mutex
+	open []net.Conn
 }
 
 // New returns a resolver that gives its answers to deliver, as packets behind headroom.
@@ -44,7 +52,7 @@ func (r *Resolver) Take(v *view.View, packet []byte) bool {
 		return false
 	}
 	if h.Protocol() == policy.TCP {
-		r.once.Do(func() { r.streams = serveStreams(r.ctx, address, r.mtu, r.deliver, r.converse) })
+		r.once.Do(func() { r.streams = serveStreams(r.ctx, address, r.mtu, r.deliver, r.serveStream) })
 		r.streams.take(packet)
 		return true
 	}
@@ -67,8 +75,20 @@ func replyTo(request header.IPv4, answer []byte) []byte {
 	return buf
 }
 
-func (r *Resolver) converse(c net.Conn) {
-	names.Converse(r.ctx, c, func(query []byte) []byte { return names.Answer(r.view(), query) })
+func (r *Resolver) answer(query []byte) []byte { return names.Answer(r.view(), query) }
+
+// serveStream makes room by ending the oldest connection, since nothing tells one user's from another's.
+func (r *Resolver) serveStream(c net.Conn) {
+	r.mu.Lock()
+	if r.open = append(r.open, c); len(r.open) > maxOwnStreams {
+		usernet.Drain(r.open[0], 0)
+		r.open = slices.Delete(r.open, 0, 1)
+	}
+	r.mu.Unlock()
+	converse(r.ctx, c, r.answer)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open = slices.DeleteFunc(r.open, func(other net.Conn) bool { return other == c })
 }
 
 // Close ends the conversations over TCP.
@@ -94,7 +114,7 @@ func (r *Resolver) Listen(address string) (serve func(), _ error) {
 		running.Go(func() {
 			proxy.AcceptAll(r.ctx, l, func(c net.Conn) {
 				if c.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-					r.converse(c)
+					names.Converse(r.ctx, c, r.answer)
 				}
 			})
 		})

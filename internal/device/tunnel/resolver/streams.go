@@ -5,12 +5,22 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/proxy"
 	"qmesh/internal/device/tunnel/usernet"
 )
+
+// lastAnswers is how long a client has to take them, once its conversation is over.
+const lastAnswers = 2 * time.Second
+
+// converse answers on one of the stack's connections, and leaves nothing of it in memory.
+func converse(ctx context.Context, c net.Conn, answer func(query []byte) []byte) {
+	names.Converse(ctx, c, answer)
+	usernet.Drain(c, lastAnswers)
+}
 
 // streams is a network stack that takes the TCP connections to one name server. A nil one drops them.
 type streams struct {
@@ -19,7 +29,7 @@ type streams struct {
 }
 
 func serveStreams(ctx context.Context, address netip.Addr, mtu int, deliver func(buf []byte), handle func(net.Conn)) *streams {
-	s := &streams{stack: usernet.New(usernet.Config{MTU: mtu, Self: func() netip.Addr { return address }})}
+	s := &streams{stack: usernet.New(usernet.Config{MTU: mtu, Terse: true, Self: func() netip.Addr { return address }})}
 	l, _ := s.stack.Listen(names.Port) // a new stack has every port free
 	s.running.Go(func() { proxy.AcceptAll(ctx, l, handle) })
 	s.running.Go(func() {

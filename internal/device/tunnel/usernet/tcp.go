@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -101,7 +102,7 @@ func (c *writerCount) count(seen *int64) int64 {
 // half the buffer is free, which on a slow link looks like a stall.
 func (c conn) Write(b []byte) (int, error) {
 	pause := nudgeEvery
-	if len(b) >= bulkWrite {
+	if len(b) >= bulkWrite && !c.layer.link.stack.cfg.Terse {
 		size := max(tcpBuffer/c.layer.writers.count(c.wrote), leastShare)
 		if p := c.layer.link.stack.repeater.pipeOf(c.id); 2*p.window > size {
 			size, pause = max(size, p.window), p.rtt/32
@@ -119,6 +120,23 @@ func (c conn) Write(b []byte) (int, error) {
 	defer time.AfterFunc(pause, nudge).Stop()
 	defer done.Store(true)
 	return c.TCPConn.Write(b)
+}
+
+// Drain closes one of a stack's connections once the peer has taken what was written, or resets
+// it when patience runs out. A plain Close would leave those bytes in memory for as long as the peer likes.
+func Drain(connection net.Conn, patience time.Duration) {
+	c := connection.(conn)
+	defer c.Close()
+	_ = c.CloseWrite() // it may have failed already
+	unacknowledged := []tcp.EndpointState{tcp.StateFinWait1, tcp.StateClosing, tcp.StateLastAck}
+	for pause := time.Millisecond; slices.Contains(unacknowledged, tcp.EndpointState(c.endpoint.State())); pause = min(2*pause, nudgeEvery) {
+		if patience <= 0 {
+			c.endpoint.Abort()
+			return
+		}
+		time.Sleep(pause)
+		patience -= pause
+	}
 }
 
 // SetLinger is net.TCPConn's: after 0, Close resets the connection.

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	nic       = 1
-	tcpBuffer = 512 << 10
+	nic         = 1
+	tcpBuffer   = 512 << 10
+	terseBuffer = 16 << 10
 	// maxRTO is twice the round trip of a satellite link with full queues. Unbounded,
 	// gVisor's timeout starts at 6 s there, and two lost repairs stall a transfer for 18.
 	maxRTO   = 3 * time.Second
@@ -34,6 +35,9 @@ type Config struct {
 	MTU int
 	// Self returns the device's address, which is zero at first and then never changes.
 	Self func() netip.Addr
+	// Terse is for a server of short messages, and gives each connection the least buffers. gVisor does not count the
+	// overhead of a segment that waits to be sent, which can be twenty times its size.
+	Terse bool
 	// Relay is given each flow to another address, on a goroutine of its own. It
 	// calls accept if it can carry the flow, and returns when the flow has ended.
 	Relay func(proto string, target netip.AddrPort, accept func() (net.Conn, error))
@@ -94,8 +98,12 @@ func (s *Stack) newLayer() *layer {
 		Clock:              s.cfg.clock,
 	})}
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))
-	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: 2 * maxWindow}))
-	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
+	send, receive, mostReceived := tcpBuffer, tcpBuffer, 2*maxWindow
+	if s.cfg.Terse {
+		send, receive, mostReceived = tcp.MinBufferSize, terseBuffer, terseBuffer
+	}
+	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: receive, Max: mostReceived}))
+	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: send, Max: send}))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRTOOption(maxRTO))))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(retryFor/maxRTO))))
 	// With RACK, a burst of loss can leave gVisor repairing one segment for each timeout.
