@@ -29,6 +29,8 @@ type Proposal struct {
 	Changes []roster.Change
 	// Fresh names the Changes that no entry anywhere can hold. They follow those carried whatever the clocks say.
 	Fresh []wire.Hash
+	// CanWait names the changes that are left for a later entry, the last first, while all together exceed MaxCargo.
+	CanWait []wire.Hash
 	// Handover names the unlogged removals, and Signed holds the signatures on them.
 	// They are used only if the admins change.
 	Handover []wire.Key
@@ -61,6 +63,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 		defer func() { seen[id] = true }()
 		return seen[id]
 	})
+	body.Changes = fitted(body.Changes, p.CanWait)
 	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
 	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
 	n := parent.Extend(h, body)
@@ -77,6 +80,21 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	}
 	_, _, err = openNode(n.Entry)
 	return n.Entry, cmp.Or(err, checkReseat(&n.Header, &parent.Header))
+}
+
+// fitted applies Proposal.CanWait. It always keeps the first change.
+func fitted(changes []roster.Change, canWait []wire.Hash) []roster.Change {
+	if len(canWait) == 0 || len(changes) < 2 {
+		return changes
+	}
+	size, waits := len(wire.Encode(changes)), lists.Set(canWait)
+	for i := len(changes) - 1; i > 0 && size > MaxCargo; i-- {
+		if waits[changes[i].ID()] {
+			size -= len(wire.Encode(changes[i]))
+			changes = slices.Delete(changes, i, i+1)
+		}
+	}
+	return changes
 }
 
 // carry fills in h.Lists, and returns the changes that an opener carries, with any of p.Changes that belong among them.

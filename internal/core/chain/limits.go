@@ -8,6 +8,8 @@ import (
 const (
 	// MaxBody lets one entry, with its votes and seal, fit a 4 MiB message.
 	MaxBody = 3<<20 + 1<<19
+	// MaxCargo is how many bytes of changes a tool puts into one entry, if some can wait. The rest of MaxBody is for proofs and handovers.
+	MaxCargo = MaxBody - 1<<17
 	// MaxListed bounds the entries that an opener lists, and the changes it drops.
 	MaxListed = 8192
 	// MaxBundle bounds an exported file.

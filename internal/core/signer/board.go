@@ -204,7 +204,7 @@ func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 
 // inTheWay reports whether the next opener must account for a change, which may be nil.
 func (b *board) inTheWay(h *held) bool {
-	return h != nil && safety.Above(h.holders[len(h.holders)-1].Header.Slot, b.Base().Header.Slot)
+	return h != nil && safety.Above(h.holders[len(h.holders)-1].Header.Slot, b.Floor(b.Base()).Header.Slot)
 }
 
 // inertIn reports whether an entry holds a change to no effect.

@@ -131,7 +131,7 @@ func (o *outlook) best(among func(*chain.Node) bool) *chain.Node {
 	return nil
 }
 
-// clearLine returns the best clear line that lands all the decided changes with this admin's help, or nil.
+// clearLine returns the best clear line that lands all the decided changes, or all that fit, with this admin's help, or nil.
 func (d *drive) clearLine() []*chain.Node {
 	joined, followed := map[*chain.Node]bool{}, map[*chain.Node]bool{}
 	for _, n := range d.clear.candidates {
@@ -141,7 +141,7 @@ func (d *drive) clearLine() []*chain.Node {
 	}
 	end := d.best(func(n *chain.Node) bool {
 		lacks := func(c *named) bool { return d.unasked(c) && (!c.removal || !d.endsAQueue(n)) }
-		return joined[n] && !followed[n] && (d.changesAdmins(n) || !slices.ContainsFunc(d.due(n), lacks))
+		return joined[n] && !followed[n] && (d.changesAdmins(n) || d.Full(n) || !slices.ContainsFunc(d.due(n), lacks))
 	})
 	if end == nil {
 		return nil

@@ -27,6 +27,10 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 			return true, s.vote(c.Entry)
 		}
 	}
+	if parent := s.witnessBase(motions); parent != nil && !s.moved {
+		s.moved = true
+		return true, s.move(parent, true)
+	}
 	base, best, err := s.bestBase()
 	var highest, current *chain.Node
 	for _, n := range slices.Backward(motions) {

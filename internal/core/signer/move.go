@@ -11,7 +11,8 @@ import (
 // move proposes a motion or a recall. It lists and names everything, so that any admin can sign it.
 func (s *Session) move(parent *chain.Node, recall bool) error {
 	p := chain.Proposal{Parent: parent.Hash, Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Reseat: true, Recall: recall}
-	for _, e := range s.superseded(s.LastSaved(parent)) {
+	saved := s.LastSaved(parent)
+	for _, e := range s.superseded(saved, saved) {
 		_, ids, err := s.Contents(e)
 		if err != nil {
 			return err

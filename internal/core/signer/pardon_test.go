@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -115,7 +116,9 @@ var errSilent = errors.New("the vouchers do not answer")
 // frozenOverASavedEntry has the vouchers fall silent before they seal an entry, and then freezes the log.
 func frozenOverASavedEntry(t *testing.T) *world {
 	w := bereft(t, 9)
-	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 5)
+	c := w.add("saved")
+	c.Lease = 24 * time.Hour // so it needs a seal of its own, and no thaw can follow it
+	w.approve(w.mesh, w.propose(1, w.mesh, c), 2, 3, 4, 5)
 	w.doubleSign(9)
 	return w
 }

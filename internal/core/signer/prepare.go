@@ -177,7 +177,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return problems[0]
 	case !p.Reseat && len(c.Add)+len(c.Remove) == 0 && changesNothing(before, *c): // an ordinary entry may have carried the same change
 		return fmt.Errorf("%w: that is already so", ErrNoEffect)
-	case !c.OnlyRemoves() && s.backlog()+len(wire.Encode(c)) > maxBacklog:
+	case !c.OnlyRemoves() && !s.unblocks(p) && s.backlog()+len(wire.Encode(c)) > maxBacklog:
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
 	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
 		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
@@ -197,11 +197,15 @@ const firstProposable = 3
 // checkProposable lets an older log take only removals, the switch, and what the switch may have to wait for: a reseat or a thaw.
 func (s *Session) checkProposable(p Proposal) error {
 	c, format := &p.Change, s.Head.Roster.Format()
-	unblocks := p.Reseat || s.Frozen && len(c.DropAdmins) > 0
-	if format >= firstProposable || c.Format > 0 || c.OnlyRemoves() || unblocks {
+	if format >= firstProposable || c.Format > 0 || c.OnlyRemoves() || s.unblocks(p) {
 		return nil
 	}
 	return fmt.Errorf("%w: a log in format %d takes only removals until it is switched", roster.ErrOldFormat, format)
+}
+
+// unblocks reports whether a proposal is a reseat or a thaw, for which all else may be waiting.
+func (s *Session) unblocks(p Proposal) bool {
+	return p.Reseat || s.Frozen && len(p.Change.DropAdmins) > 0
 }
 
 // judges returns the admins from whom a new change is measured. It may share its entry with all that is not saved.
@@ -222,7 +226,7 @@ const maxBacklog = chain.MaxBody / 2
 
 func (s *Session) backlog() (bytes int) {
 	for _, h := range s.order {
-		if safety.Above(h.holders[len(h.holders)-1].Header.Slot, s.Tip.Header.Slot) {
+		if !h.removal && s.backed(h) && safety.Above(h.holders[len(h.holders)-1].Header.Slot, s.Tip.Header.Slot) {
 			bytes += len(wire.Encode(h.Change))
 		}
 	}

@@ -78,7 +78,7 @@ func (o *outlook) queueEnd(c *named) *chain.Node {
 		end = o.Parent(end)
 	}
 	slot, a := nextSlot(end), end.Roster.Authority()
-	if !o.isFree(slot) || len(o.free(a, slot)) < a.K || lacksADevice(end, c) {
+	if !o.isFree(slot) || len(o.free(a, slot)) < a.K || lacksADevice(end, c) || o.Full(end) {
 		return nil
 	}
 	return end
@@ -176,6 +176,9 @@ func (s *Session) openerOf(changes []*named, keeps func(*named) bool) (p chain.P
 	carry := func(c *named) {
 		carried[c.id] = true
 		removals.add(c)
+		if s.settled(c) || c.removal {
+			p.CanWait = append(p.CanWait, c.id)
+		}
 	}
 	for _, c := range changes {
 		carry(c)
@@ -230,7 +233,7 @@ func (s *Session) othersUnheld(listed []chain.Entry) (hashes []wire.Hash) {
 // affordable is superseded, less the largest entries if there is no room to drop all their changes.
 // Only their voters cannot sign the opener then, so one admin cannot crowd the others out.
 func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []chain.Entry {
-	entries, drops := s.superseded(base), map[wire.Hash][]wire.Hash{}
+	entries, drops := s.superseded(base, s.Floor(base)), map[wire.Hash][]wire.Hash{}
 	if len(s.held) <= chain.MaxListed {
 		return entries
 	}
@@ -248,10 +251,10 @@ func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []cha
 }
 
 // superseded returns, once each, the entries that any admin may need an opener after base to list.
-func (s *Session) superseded(base *chain.Node) []chain.Entry {
-	entries, listed := s.rules.Duties(base), map[wire.Hash]bool{}
+func (s *Session) superseded(base, floor *chain.Node) []chain.Entry {
+	entries, listed := s.rules.Duties(base, floor), map[wire.Hash]bool{}
 	for _, n := range s.Nodes {
-		if safety.Above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.rules.MaxTerm() {
+		if s.Supersedes(base, floor, &n.Header) && n.Header.Slot.Term < s.rules.MaxTerm() {
 			entries = append(entries, n.Entry)
 		}
 	}
@@ -271,6 +274,7 @@ func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, erro
 			if err := s.addSecret(c); err != nil {
 				return chain.Entry{}, err
 			}
+			p.CanWait = append(p.CanWait, c.ID())
 		}
 	}
 	return s.Ledger.Draft(p)

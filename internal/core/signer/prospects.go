@@ -14,8 +14,8 @@ import (
 // This file grades the entries that a motion could follow, and picks the best.
 
 // slack is positive if a motion after parent would be proven once some admins had
-// signed it. The larger it is, the more of them can stay away.
-func (b *board) slack(parent *chain.Node, signers []wire.Key, lying safety.Suspicion) int {
+// signed it. The larger it is, the more of them can stay away. Witnesses only deny its rivals.
+func (b *board) slack(parent *chain.Node, signers []wire.Key, lying safety.Suspicion, witnesses ...wire.Key) int {
 	a := parent.Roster.Authority()
 	signers = lists.Among(safety.AdminKeys(a), signers)
 	least := min(len(signers)-a.ReseatK()+1, b.Overlap(parent, signers, lying))
@@ -26,7 +26,7 @@ func (b *board) slack(parent *chain.Node, signers []wire.Key, lying safety.Suspi
 		}
 	}
 	for _, n := range b.Rivals(parent) {
-		least = min(least, b.DisproofAfter(parent, n, signers, lying))
+		least = min(least, b.DisproofAfter(parent, n, slices.Concat(signers, witnesses), lying))
 	}
 	return least
 }
@@ -42,14 +42,15 @@ func (b *board) heard(parent *chain.Node) []wire.Key {
 	})
 }
 
-// grade ranks a parent for a motion: by what those who were heard could prove, and
-// then by what all could. At 0 it is hopeless. Everyone grades alike, whatever their flags.
+// grade ranks a parent for a motion: by what those who were heard could prove, then by what all
+// could, and last by what they could with the outgoing admins. At 0 it is hopeless. Everyone grades alike, whatever their flags.
 func (b *board) grade(parent *chain.Node, heard func(safety.Suspicion) bool) (grade int) {
 	all := safety.AdminKeys(parent.Roster.Authority())
 	possible := b.slack(parent, all, safety.Trust) > 0
 	// Other admins may never make up a quorum, and then nothing would show who is present.
 	sameAdmins := !slices.ContainsFunc(b.Adopts(parent), b.changesAdmins)
-	for _, ok := range []bool{heard(safety.Distrust), heard(safety.Trust), possible && sameAdmins, b.slack(parent, all, safety.Distrust) > 0, possible} {
+	witnessed := possible || b.slack(parent, all, safety.Trust, b.outgoing(parent)...) > 0
+	for _, ok := range []bool{heard(safety.Distrust), heard(safety.Trust), possible && sameAdmins, b.slack(parent, all, safety.Distrust) > 0, possible, witnessed} {
 		if grade <<= 1; ok {
 			grade++
 		}

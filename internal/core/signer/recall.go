@@ -69,7 +69,7 @@ func (b *board) mustBeRecalled(motion *chain.Node) bool {
 // The denials of a few who have rejected the motion speak only for them.
 func (b *board) recalled(motion *chain.Node) bool {
 	return slices.ContainsFunc(b.Motions(), func(n *chain.Node) bool {
-		if !n.Header.Recall || !safety.Above(n.Header.Slot, motion.Header.Slot) {
+		if !n.Header.Recall || !safety.Above(n.Header.Slot, motion.Header.Slot) || b.onlyWitnesses(n, motion) {
 			return false
 		}
 		bystanders := lists.Without(b.rejectersOfReseat(motion), safety.Voters(motion))

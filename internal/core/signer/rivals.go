@@ -1,18 +1,15 @@
 package signer
 
 import (
-	"slices"
-
 	"qmesh/internal/core/chain"
 )
 
 // Only the vouchers can choose between two saved entries, and if they are gone no reseat is safe. So an
-// admin passes over a saved entry, as a thaw does, only while they are there to choose.
+// admin passes over a saved entry, as a thaw may have to, only while they are there to choose.
 
 // rivalsTheTip reports whether a child of parent, once saved, would be the first saved rival of the tip.
 func (b *board) rivalsTheTip(parent *chain.Node) bool {
-	rival := func(n *chain.Node) bool { return n.Saved && n.Roster != nil && !b.Extends(b.Tip, n) }
-	return parent != nil && !b.Extends(parent, b.Tip) && !slices.ContainsFunc(b.Nodes, rival)
+	return parent != nil && !b.Extends(parent, b.Tip) && !b.TipIsRivalled()
 }
 
 // RivalsASavedEntry reports whether all that approving an item does is a vote for which Session.CheckVouchers is asked.

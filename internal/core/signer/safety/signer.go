@@ -11,7 +11,7 @@
 //	signer.go   the list of rules that every vote passes
 //	record.go   what an admin remembers, with witness.go
 //	view.go     what a ledger shows
-//	votes.go    rules A1 to A6 of docs/design/protocol.md
+//	votes.go    rules A1 to A6 of docs/design/protocol.md, with overflow.go
 //	consent.go  what the owner approved, with approvals.go, rejected.go and cancelled.go
 //	delegated.go what an agent approves for a delegate
 //	orders.go   removal orders

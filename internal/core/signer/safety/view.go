@@ -2,6 +2,7 @@ package safety
 
 import (
 	"slices"
+	"sync"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -25,11 +26,14 @@ type View struct {
 
 	saved   map[wire.Hash]bool // the changes in saved entries
 	decided map[wire.Hash]bool
+	largest int // the length of the longest body in Nodes
 
 	// A long queue would make these cost its square if they were not remembered.
 	lines     map[*chain.Node][]*chain.Node
 	denied    map[wire.Hash][]wire.Key
 	proposals map[wire.Hash]proposal
+
+	tipIsRivalled func() bool
 }
 
 // Read returns the view of a ledger, which is good until that changes.
@@ -51,8 +55,12 @@ func Read(l *chain.Ledger) *View {
 func (v *View) count(nodes ...*chain.Node) {
 	v.Frozen, v.Unlogged = v.Ledger.Frozen(), v.Ledger.Unlogged()
 	v.lines, v.denied, v.proposals = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, nil
+	v.tipIsRivalled = sync.OnceValue(func() bool {
+		return slices.ContainsFunc(v.Nodes, func(n *chain.Node) bool { return n.Saved && n.Roster != nil && !v.Extends(v.Tip, n) })
+	})
 	for _, n := range nodes {
 		v.noteDecided(n)
+		v.largest = max(v.largest, len(n.Entry.Body))
 		if owed := v.Ledger.Revivals(n); owed != nil {
 			v.Revivals[n] = owed
 		}
@@ -137,15 +145,43 @@ func (v *View) Thaws(h *chain.Header) bool {
 	return len(lists.Without(v.Ledger.Convicted(), h.Convicts)) == 0
 }
 
-// Base returns the saved entry to build on. That is the tip, unless vouchers
-// may never echo it: in a freeze, or once they have seen a higher saved entry.
-// Its changes are then carried from the lock.
+// Base returns the saved entry to build on. That is the tip, unless vouchers may never seal
+// its child, or a thaw must put it in order with a saved rival. Its changes are then carried from the lock.
 func (v *View) Base() *chain.Node {
-	stopped := v.Frozen && !v.Thaws(&v.Tip.Header) && !v.Tip.Header.Reseat
+	needsOwnSeal := v.Tip.Mandate() != v.Lock.Mandate() // as an authority entry does, and a freeze forbids
+	stopped := v.awaitsThaw(v.Tip) && (needsOwnSeal || v.TipIsRivalled())
 	if stopped || Above(v.Bar, v.Tip.Header.Slot) {
 		return v.Lock
 	}
 	return v.Tip
+}
+
+func (v *View) awaitsThaw(n *chain.Node) bool {
+	return v.Frozen && !v.Thaws(&n.Header) && !n.Header.Reseat
+}
+
+// TipIsRivalled reports whether the vouchers could seal a saved entry that the tip does not extend.
+func (v *View) TipIsRivalled() bool { return v.tipIsRivalled() }
+
+// Floor returns the entry above which an ordinary opener on parent accounts for all others (A3). For a
+// thaw that is the lock, because the admin who signed twice may have saved a rival of any entry since.
+func (v *View) Floor(parent *chain.Node) *chain.Node {
+	if v.awaitsThaw(parent) {
+		return v.Lock
+	}
+	return parent
+}
+
+// Supersedes reports whether an entry lies above floor, and outside the ancestry of a child of parent.
+func (v *View) Supersedes(parent, floor *chain.Node, h *chain.Header) bool {
+	if Above(h.Slot, parent.Header.Slot) {
+		return true
+	}
+	if !Above(h.Slot, floor.Header.Slot) {
+		return false
+	}
+	n := v.Ledger.Node(h.Hash())
+	return n == nil || !v.Extends(parent, n)
 }
 
 // Line returns the unsaved entries from the base to n, or nil if n is not an

@@ -99,21 +99,25 @@ func (s *Signer) settledAdmins(c *candidate) error {
 }
 
 // Duties returns the entries that an opener on parent must list for this admin
-// to sign it: its own later votes, and saved entries with changes left to land.
-func (s *Signer) Duties(parent *chain.Node) []chain.Entry {
+// to sign it: its own votes above floor, and saved entries with changes left to land.
+func (s *Signer) Duties(parent, floor *chain.Node) []chain.Entry {
 	var entries []chain.Entry
 	for _, b := range s.Record.Votes {
-		if Above(b.Entry.Header.Slot, parent.Header.Slot) && !b.Entry.Header.Reseat {
+		if s.Supersedes(parent, floor, &b.Entry.Header) && !b.Entry.Header.Reseat {
 			entries = append(entries, b.Entry)
 		}
 	}
-	doubted := lists.Filter(s.Record.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, parent.Header.Slot) })
+	doubted := lists.Filter(s.Record.Doubted, func(e chain.Entry) bool { return s.Supersedes(parent, floor, &e.Header) })
 	return slices.Concat(entries, doubted, s.Owed(parent))
 }
 
 // dutiesBelow leaves out the admin's votes in an opener's own term, which by A1 descend from it.
 func (s *Signer) dutiesBelow(opener *candidate, parent *chain.Node) []chain.Entry {
-	return lists.Filter(s.Duties(parent), func(e chain.Entry) bool {
+	floor := parent
+	if !opener.Header.Reseat { // R1 covers a motion
+		floor = s.Floor(parent)
+	}
+	return lists.Filter(s.Duties(parent, floor), func(e chain.Entry) bool {
 		return e.Header.Slot.Term != opener.Header.Slot.Term || !s.Record.Voted(e.Header.Hash())
 	})
 }
@@ -137,6 +141,10 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 	if !c.Header.Opener() || c.Header.Recall {
 		return nil
 	}
+	deferred, err := s.deferred(c)
+	if err != nil {
+		return err
+	}
 	removes := lists.Set(c.removes())
 	gone := func(key wire.Key) bool { return removes[key] || Removed(c.parent.Roster, key) }
 	for _, e := range s.dutiesBelow(c, s.LastSaved(c.parent)) {
@@ -155,6 +163,7 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			// The entries that would tell a change's fate may be gone with the vouchers. R2 then judges it.
 			fate := s.Ledger.Fate(id, change.Base, c.parent.Hash)
 			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
+			kept = kept || slices.Contains(deferred, id)
 			// Denials by later admins prove nothing about a quorum of earlier ones.
 			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
 			// A removal's order bites anyway, and is logged next.
@@ -175,12 +184,7 @@ func Undroppable(c *roster.Change) error {
 // keepsOrder is the rest of A4: carried changes stand in their order, ahead of
 // newer ones. An admin can judge that only by the listed entries that it holds.
 func (s *Signer) keepsOrder(c *candidate) error {
-	var known []chain.Entry
-	for _, hash := range c.Header.Lists {
-		if e, ok := s.Entry(hash); ok {
-			known = append(known, e)
-		}
-	}
+	known := s.listed(c)
 	order, err := s.Ledger.CarryOrder(known, c.ids...)
 	if err != nil {
 		return err
@@ -190,6 +194,16 @@ func (s *Signer) keepsOrder(c *candidate) error {
 		return fmt.Errorf("%w: it reorders the changes that it carries", ErrOutOfOrder)
 	}
 	return nil
+}
+
+// listed returns those of the entries that an opener lists which this admin holds.
+func (s *Signer) listed(c *candidate) (known []chain.Entry) {
+	for _, hash := range c.Header.Lists {
+		if e, ok := s.Entry(hash); ok {
+			known = append(known, e)
+		}
+	}
+	return known
 }
 
 // jumpsTheQueue reports whether a change that is not carried stands ahead of one that is saved, or that it does not predate.

@@ -1,0 +1,63 @@
+package safety
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// Changes that raced may together be too large for one entry. An opener then carries the first of them, and leaves the
+// rest to the next entry (A4). It may leave only those that a quorum has signed, since every tool then lands them unasked.
+
+// Full reports whether an entry has no room for some change that a quorum has signed, and that has yet to land.
+func (v *View) Full(n *chain.Node) bool {
+	return n != v.Head && v.overflow(v.Parent(n), n.Entry, n.IDs) != nil
+}
+
+// overflow returns the changes that a quorum has signed and that an entry leaves to its successors, if any of them does not fit it.
+func (v *View) overflow(parent *chain.Node, e chain.Entry, ids []wire.Hash) (left []wire.Hash) {
+	room, full := chain.MaxCargo-len(e.Body), false
+	if v.largest <= room {
+		return nil
+	}
+	taken := lists.Set(ids)
+	for _, n := range v.Nodes {
+		for i, id := range n.IDs {
+			c := &n.Changes[i]
+			if !taken[id] && v.signedByQuorum(id) && v.Ledger.Fate(id, c.Base, parent.Hash) == chain.Absent && !Repeats(parent.Roster, c) {
+				taken[id], left = true, append(left, id)
+				full = full || len(wire.Encode(c)) > room
+			}
+		}
+	}
+	if !full {
+		return nil
+	}
+	return left
+}
+
+// deferred returns the overflow of an opener, less any change that something in the opener would overtake. A thaw's retirements may.
+func (s *Signer) deferred(c *candidate) ([]wire.Hash, error) {
+	left := s.overflow(c.parent, c.Entry, c.ids)
+	if left == nil {
+		return nil, nil
+	}
+	order, err := s.Ledger.CarryOrder(s.listed(c), slices.Concat(c.ids, left)...)
+	if err != nil {
+		return nil, err
+	}
+	last := -1
+	for i, id := range c.ids {
+		change, place := &c.Changes[i], slices.Index(order, id)
+		switch {
+		case len(lists.Among(change.DropAdmins, c.Header.Convicts)) > 0:
+		case place < 0 && !s.signedByQuorum(id):
+			return nil, nil
+		default:
+			last = max(last, place)
+		}
+	}
+	return lists.Without(left, order[:last+1]), nil
+}

@@ -1,0 +1,95 @@
+package signer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// No sequence of honest admins' commands may leave a log that nothing can continue.
+
+func TestAReseatFollowsAReplacementAndARemovalAtOneDesk(t *testing.T) {
+	w := bereft(t, 5)
+	replacement := w.propose(4, w.mesh, roster.Change{
+		AddAdmins: []roster.Admin{{Key: w.key(6).Public(), Name: "admin6"}}, DropAdmins: []wire.Key{w.key(5).Public()},
+	})
+	w.propose(2, w.mesh, w.remove(texted))
+	w.approve(w.mesh, replacement, 2, 4)
+	w.persist(1, 2, 3, 4, 5)
+	w.destroyed = true
+	w.reseat(1)
+	w.persist(1, 2, 3, 4)
+	w.expectReseated(false) // the outgoing admin may have saved a rival
+	_ = w.tryApprove(5, w.mesh, "")
+	w.persist(1, 2, 3, 4)
+	w.expectReseated(true)
+	w.expect("-" + texted)
+}
+
+func TestAReseatFollowsAThawOverAnOrdinarySavedEntry(t *testing.T) {
+	w := bereft(t, 9)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 5)
+	w.doubleSign(9)
+	w.must(w.pardonChecking(nil))
+	w.reseat(1)
+	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.expectReseated(true)
+	w.expect("saved")
+}
+
+func TestAThawOnASavedEntryCarriesItsHiddenRival(t *testing.T) {
+	w := bereft(t, 9)
+	site := w.mesh.Clone()
+	hidden := w.propose(5, site, w.add("hidden"))
+	w.approve(site, hidden, 6, 7, 8)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 9)
+	w.doubleSign(9) // who may also have completed the other
+	for _, admin := range []int{1, 2, 3, 4, 5} {
+		s := w.begin(admin, w.mesh)
+		pardon, err := s.PreparePardon(w.key(9).Public())
+		w.must(err)
+		w.must(s.Approve(pardon))
+		_ = w.finish(s, w.mesh, signer.Options{})
+	}
+	for _, n := range w.mesh.Nodes() {
+		if n.Saved && len(n.Header.Convicts) > 0 {
+			t.Fatalf("a thaw was saved that does not account for admin5's vote\n%s", w)
+		}
+	}
+	w.stalled = false
+	w.persist(1, 2, 3, 4, 5)
+	w.expect("saved", "hidden")
+}
+
+// bulky returns an addition of which two fit an entry, and three do not.
+func (w *world) bulky(name string) roster.Change {
+	c := w.add(name)
+	c.Reason = strings.Repeat("x", chain.MaxBody*2/5)
+	return c
+}
+
+func TestCrossedChangesThatFitNoOneEntryAllLandInOrder(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	var sites []*chain.Ledger
+	for admin := 1; admin <= 3; admin++ {
+		sites = append(sites, w.mesh.Clone())
+		w.propose(admin, sites[admin-1], w.bulky(fmt.Sprint("d", admin)))
+	}
+	w.sync(sites...)
+	for turn := 0; turn < 9 && !w.has("d3"); turn++ {
+		_ = w.tryApprove(1+turn%3, w.mesh, "")
+	}
+	w.expect("d1", "d2", "d3")
+}
+
+func TestARejectedChangeTakesNoRoomFromItsCorrection(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.reject(w.propose(1, w.mesh, w.bulky("typo")), 1)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.bulky("meant")), 2)
+	w.expect("meant", "-typo")
+}
