@@ -5,9 +5,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -56,10 +54,7 @@ type barSlot struct {
 
 // readBars passes over the slots that are unused, torn or another log's, and returns the rest, oldest first.
 func readBars(name string, log wire.Hash) (slots []barSlot, err error) {
-	data, err := os.ReadFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+	data, err := ReadFile(name)
 	for ; len(data) >= barSize; data = data[barSize:] {
 		s := barSlot{count: binary.BigEndian.Uint32(data), key: wire.Key(data[4:])}
 		if slices.Equal(data[:barSize], s.encode(log)) {
@@ -76,12 +71,13 @@ func (s barSlot) encode(log wire.Hash) []byte {
 }
 
 // OpenBars returns the keys in a file, which may be missing. Nothing is written until Start or Add.
+// If the file cannot be read, the Bars still serve, and their writes fail until it can.
 func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
 	b := &Bars{Written: func([]wire.Key, error) {}, name: name, log: log, wake: make(chan struct{}, 1), stop: make(chan struct{})}
 	slots, err := readBars(name, log)
 	var keys []wire.Key
 	for _, s := range slots {
-		b.count, keys = s.count+1, append(keys, s.key)
+		keys = append(keys, s.key)
 	}
 	return b, keys, err
 }
@@ -136,6 +132,13 @@ func (b *Bars) open() (err error) {
 		if err := WriteFile(b.name, slices.Repeat([]byte{0xfe}, KeptBars*barSize)); err != nil {
 			return err
 		}
+	}
+	slots, err := readBars(b.name, b.log)
+	if err != nil {
+		return err
+	}
+	if len(slots) > 0 {
+		b.count = slots[len(slots)-1].count + 1
 	}
 	b.file, err = os.OpenFile(b.name, os.O_WRONLY, 0)
 	return err

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +53,8 @@ type DB struct {
 	blank bool
 
 	restamp, disown atomic.Bool
-	damage          atomic.Pointer[error]
+	damage, held    atomic.Pointer[error]
+	unread          atomic.Pointer[readError] // the last read that failed, until it works
 	attempt         attempt
 	committed       atomic.Int64 // the highest turn that the file has held
 
@@ -137,13 +139,43 @@ func (db *DB) Rewound() bool {
 }
 
 // spoil notes damage that shows while the database is open. No commit follows,
-// since the file will not open again, so it would save nothing.
+// since the file will not open again, so it would save nothing. After a failed read, that holds until the read works.
 func (db *DB) spoil(err error) error {
+	if failed, ok := errors.AsType[*readError](err); ok {
+		db.unread.Store(failed)
+		db.Sync()
+	}
 	if isDamage(err) && db.damage.CompareAndSwap(nil, new(err)) {
 		db.Sync() // which reports it
 	}
 	return err
 }
+
+// Readable repeats the last read that failed, if any.
+func (db *DB) Readable() error {
+	failed := db.unread.Load()
+	if failed == nil {
+		return nil
+	}
+	if _, err := failed.read(db.journal.reader); errors.Is(err, ErrUnreadable) { // a snapshot may have put other bytes there
+		return err
+	}
+	db.unread.CompareAndSwap(failed, nil)
+	return nil
+}
+
+// Hold makes commits fail with a cause, until it is called with nil.
+func (db *DB) Hold(cause error) {
+	if cause == nil {
+		db.held.Store(nil)
+	} else {
+		db.held.Store(&cause)
+	}
+	db.Sync()
+}
+
+// Held reports whether a Hold is in force.
+func (db *DB) Held() bool { return db.held.Load() != nil }
 
 // Write queues a batch for the next Sync. Each seq is at least the one before.
 func (db *DB) Write(b Batch, seq uint64) {
@@ -216,8 +248,11 @@ func (db *DB) commit() (uint64, error) {
 }
 
 func (db *DB) save(batch Batch) error {
-	if damage := db.damage.Load(); damage != nil {
-		return *damage
+	if obstacle := cmp.Or(db.damage.Load(), db.held.Load()); obstacle != nil {
+		return *obstacle
+	}
+	if err := db.Readable(); err != nil {
+		return err
 	}
 	if len(batch) == 0 {
 		return nil

@@ -118,17 +118,31 @@ func extentOf(data []byte, at int64) extent {
 	return extent{at, uint32(len(data)), crc32.ChecksumIEEE(data)}
 }
 
+// A readError says which read that was.
+type readError struct {
+	extent
+	cause error
+}
+
+func (e *readError) Error() string   { return fmt.Sprintf("%v: %v", ErrUnreadable, e.cause) }
+func (e *readError) Unwrap() []error { return []error{ErrUnreadable, e.cause} }
+
+// read calls it damage only if the bytes are wrong twice.
 func (e extent) read(f io.ReaderAt) ([]byte, error) {
 	data := make([]byte, e.size)
-	if _, err := f.ReadAt(data, e.at); errors.Is(err, fs.ErrClosed) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", wire.ErrDamaged, err)
+	for range 2 {
+		switch _, err := f.ReadAt(data, e.at); {
+		case errors.Is(err, fs.ErrClosed):
+			return nil, err
+		case errors.Is(err, io.EOF):
+			return nil, errCutShort
+		case err != nil:
+			return nil, &readError{e, err}
+		case crc32.ChecksumIEEE(data) == e.sum:
+			return data, nil
+		}
 	}
-	if crc32.ChecksumIEEE(data) != e.sum {
-		return nil, damagedAt(e.at)
-	}
-	return data, nil
+	return nil, damagedAt(e.at)
 }
 
 func damagedAt(at int64) error {

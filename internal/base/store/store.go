@@ -3,11 +3,15 @@
 package store
 
 import (
+	"errors"
 	"iter"
 	"maps"
 	"slices"
 	"strings"
 )
+
+// ErrUnreadable means that the disk refused a read. What it holds may be sound.
+var ErrUnreadable = errors.New("the disk failed a read")
 
 // A Reader sees every batch written so far, whether or not it is synced yet.
 // The caller may keep what it returns, and must not change it.

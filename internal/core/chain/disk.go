@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -74,7 +75,7 @@ func (d *disk) delete(key string)            { d.pending.Delete(key) }
 func (d *disk) fail(err error) {
 	switch {
 	case err == nil || d.err != nil:
-	case wire.Reason(err) == wire.ErrNeedsUpgrade:
+	case wire.Reason(err) == wire.ErrNeedsUpgrade, errors.Is(err, store.ErrUnreadable):
 		d.err = err
 	default:
 		d.err = fmt.Errorf("%w: the stored log: %w", wire.ErrDamaged, err)

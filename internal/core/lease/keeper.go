@@ -58,7 +58,11 @@ type Config struct {
 }
 
 // Stored is what a Keeper has on disk. Any part may be missing.
-type Stored struct{ Record, Marks, Past []byte }
+type Stored struct {
+	Record, Marks, Past []byte
+	// Shorter means that after a reboot the record before this one would give a longer lease. It is not stored.
+	Shorter bool
+}
 
 // Facts is what the device knows of the log.
 type Facts struct {
@@ -148,6 +152,7 @@ type Keeper struct {
 	relay      relay
 	courier    courier
 	saved      record
+	storedEnd  time.Time // that of the last record of this boot
 	timekeeper timekeeper
 	calendar   calendar
 	clientele  clientele

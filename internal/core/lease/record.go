@@ -38,6 +38,14 @@ func (r *record) wallElapsed(now clock.Time) time.Duration {
 	return now.Wall.Sub(time.UnixMilli(r.Wall))
 }
 
+// end returns when the lease ends by the wall clock, or zero if there is none.
+func (r *record) end() time.Time {
+	if r.Left <= 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(r.Wall).Add(r.Left)
+}
+
 // elapsed returns the time since r was written, if the clocks can tell.
 func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) {
 	if r.sameBoot(m, now) {
@@ -72,6 +80,7 @@ func (k *Keeper) restore() error {
 		return err
 	}
 	if r.sameBoot(k.cfg.Machine, k.now) {
+		k.storedEnd = r.end()
 		k.mint = r.Mint // a file that is being carried survives a restart
 		k.calendar.agreed, k.calendar.first = r.Agreed, cmp.Or(r.First, k.calendar.first)
 	} else {
@@ -93,6 +102,9 @@ func (k *Keeper) restore() error {
 	return err
 }
 
+// clockDrift is how far two records of one lease may disagree, since a hardware clock is read in whole seconds.
+const clockDrift = 3 * time.Second
+
 func (k *Keeper) stepRecord() time.Duration {
 	const wallSlack = time.Second
 	now, was := k.now, &k.saved
@@ -111,10 +123,13 @@ func (k *Keeper) stepRecord() time.Duration {
 		if k.cfg.Lag != nil { // the next boot counts the time off by the hardware clock
 			stored.Wall = now.Wall.Add(-k.cfg.Lag()).UnixMilli()
 		}
+		shorter := k.storedEnd.After(time.UnixMilli(stored.Wall).Add(left + clockDrift))
+		k.storedEnd = stored.end()
 		k.cfg.Host.Save(Stored{
-			Record: wire.Encode(stored),
-			Marks:  wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
-			Past:   wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
+			Shorter: shorter,
+			Record:  wire.Encode(stored),
+			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
+			Past:    wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
 		})
 	}
 	if left == 0 {

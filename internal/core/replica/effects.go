@@ -29,6 +29,8 @@ type Effects struct {
 	// and all earlier batches are durable, call Synced(Seq).
 	Writes store.Batch
 	Seq    uint64
+	// Vital means that Writes takes some access away. If the disk refuses them, it must count as restored at the next start.
+	Vital bool
 	// SyncAt is the reading of clock.Time.Boot at which to start making the batches so
 	// far durable, or Never. It may be set though Writes is empty. Starting sooner does no harm.
 	SyncAt time.Duration

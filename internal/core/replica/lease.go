@@ -47,6 +47,7 @@ func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
 func (h leaseHost) Surroundings() lease.Surroundings { return h.r.v.surroundings() }
 
 func (h leaseHost) Save(s lease.Stored) {
+	h.r.next.Vital = h.r.next.Vital || s.Shorter
 	h.r.put(LeaseKey, s.Record)
 	h.r.put(marksKey, s.Marks)
 	h.r.put(pastKey, s.Past)

@@ -47,6 +47,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.problem(err)
 	}
 	moved := r.length() != length
+	r.next.Vital = r.next.Vital || length > 0 && takesAway(news)
 	r.v.noteRemovals(news)
 	r.held.valid, r.stepAt = false, r.now.Boot
 	r.haste = max(r.haste, r.hasteOf(from, news, moved))

@@ -40,6 +40,10 @@ type Config struct {
 	Pin chain.Pin
 	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.
 	Barred []wire.Key
+	// Seq is the last Effects.Seq of a replica that this one replaces.
+	Seq uint64
+	// KeepMark leaves a restored disk marked, for the daemon that follows a command. Only that can tell the other files.
+	KeepMark bool
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
 	// If it is nil, peers are charged by estimate alone.
 	Spent func() time.Duration
@@ -75,7 +79,11 @@ type Replica struct {
 	lists                  keyLists
 	stats                  Stats
 	// unproven holds the keys whose bars outlasted a power cut and whose orders did not.
-	unproven    []wire.Key
+	// Other devices may bring those again, so none is reported before provenBy.
+	unproven []wire.Key
+	provenBy time.Duration
+	// savedAtSync is what Saved gave at the last sync.
+	savedAtSync uint64
 	restoration restoration
 	// meter is that of the message in hand.
 	meter meter
@@ -93,16 +101,18 @@ type Replica struct {
 func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: cfg.Self.Public(), now: now}
 	r.disk, r.hold = cfg.Disk, holdOf(r.self)
+	r.drained, r.synced = cfg.Seq, cfg.Seq
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self, Shared: cfg.Shared})
 	if err = cmp.Or(err, r.readRestoration()); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	if restored := r.ledger.Bar(cfg.Barred).Barred; !r.ledger.Empty() {
-		r.unproven = restored
+		r.unproven, r.provenBy = restored, now.Boot+orderPatience
 	}
 	r.next.Writes, r.haste = r.ledger.Writes(), atLeisure
 	r.stats.Durable = r.position()
+	r.savedAtSync = r.Saved()
 	r.refreshMembers()
 	r.reviewLists()
 	// Devices that start together compare at different moments.
@@ -133,6 +143,7 @@ func (r *Replica) Tick(now clock.Time) {
 func (r *Replica) Synced(now clock.Time, seq uint64) {
 	r.begin(now)
 	r.release(seq)
+	r.savedAtSync = r.Saved()
 	r.stepAt = min(r.stepAt, max(now.Boot, r.quietUntil))
 	r.finish()
 }

@@ -50,9 +50,15 @@ func (v *vouching) reportFacts() reports.Facts {
 	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Outdated: v.r.Outdated(), Length: v.r.length(), Past: l.Predecessors()}
 }
 
+// orderPatience is how long after a start a bar whose order was lost waits for another device to bring that.
+const orderPatience = 20 * time.Second
+
 // Outdated returns the keys that are barred here by a removal which other devices do not obey, in order.
 func (r *Replica) Outdated() []wire.Key {
-	return lists.Without(r.ledger.Outdated(), r.unproven)
+	if r.now.Boot < r.provenBy {
+		return lists.Without(r.ledger.Outdated(), r.unproven)
+	}
+	return r.ledger.Outdated()
 }
 
 // stepReports returns when it should next be called.
@@ -64,6 +70,9 @@ func (v *vouching) stepReports(now clock.Time) time.Duration {
 	wake, err := v.book.ReportOutdated(now, v.r.cfg.Self)
 	if err != nil {
 		v.r.problem(err)
+	}
+	if len(v.r.unproven) > 0 && now.Boot < v.r.provenBy {
+		wake = min(wake, v.r.provenBy)
 	}
 	return min(wake, v.book.Step(now.Boot))
 }

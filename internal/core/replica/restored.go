@@ -32,7 +32,10 @@ func (r *Replica) holdBack(v *view.View) {
 
 // dropMark waits for a lease, and in a sealer for its recovery too, since others may lease it before that.
 func (r *Replica) dropMark() {
-	if r.restoration.leased && !r.restoration.dropped && !r.v.unprovenSealer() {
+	if r.restoration.dropped || r.cfg.KeepMark {
+		return
+	}
+	if r.restoration.leased && !r.v.unprovenSealer() {
 		r.restoration.dropped = true
 		r.del(restoredKey)
 	}

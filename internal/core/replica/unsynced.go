@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"reflect"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -26,8 +28,23 @@ func (r *Replica) awaitSync(news chain.News) {
 			r.unsynced = unsynced{}
 		}
 		r.unsynced[n.Hash] = slices.Clone(short[:min(len(short), max(n.Needs()-1, 0))])
-		r.afterSync(func() { delete(r.unsynced, n.Hash) })
+		hash := n.Hash // and not the node, whose roster a disk that never syncs would keep in memory
+		r.afterSync(func() { delete(r.unsynced, hash) })
 	}
+}
+
+// takesAway reports whether a device that forgot some news would let in what it now keeps out. Bars have a file of their own.
+func takesAway(news chain.News) bool {
+	return len(news.Suspended) > 0 || news.Jumped || !lists.Every(news.Accepted, func(n *chain.Node) bool {
+		return lists.Every(n.Changes, onlyAddsOrRemoves)
+	})
+}
+
+func onlyAddsOrRemoves(c roster.Change) bool {
+	return reflect.DeepEqual(c, roster.Change{
+		Add: c.Add, Remove: c.Remove, Replaces: c.Replaces, Replacements: c.Replacements, Secret: c.Secret, Warrant: c.Warrant,
+		Nonce: c.Nonce, Base: c.Base, Seen: c.Seen, Follows: c.Follows, Made: c.Made, Reason: c.Reason,
+	})
 }
 
 // Saving reports whether some entry has its quorum and is not on the disk yet.
@@ -54,9 +71,9 @@ func (r *Replica) Withheld() (changes []roster.Change) {
 	return changes
 }
 
-// Saved returns the highest position that is accepted, or has its quorum on this device's disk.
+// Saved returns the highest position that has its quorum on this device's disk.
 func (r *Replica) Saved() uint64 {
-	saved := r.position()
+	saved := max(r.stats.Durable, min(r.savedAtSync, r.position()))
 	for _, n := range r.ledger.Nodes() {
 		if _, waits := r.unsynced[n.Hash]; n.Saved && !n.Void && !waits {
 			saved = max(saved, n.Header.Position)
@@ -82,5 +99,5 @@ func (u unsynced) withhold(records []chain.Record) (shown []chain.Record) {
 	return shown
 }
 
-// Unproven reports whether some of Config.Barred were not in the database, and their orders have yet to come again.
-func (r *Replica) Unproven() bool { return len(r.unproven) > 0 }
+// Unproven returns those of Config.Barred that were not in the database, and whose orders have yet to come again.
+func (r *Replica) Unproven() []wire.Key { return slices.Clone(r.unproven) }

@@ -49,6 +49,8 @@ type Config struct {
 
 	// fresh means that the device is being made, so it has lost no database.
 	fresh bool
+	// command means that the device will not go on the network.
+	command bool
 }
 
 // Tamper stands between the replica and everything else. Any field may be nil.

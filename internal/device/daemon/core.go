@@ -55,11 +55,7 @@ func (d *Daemon) apply(now clock.Time) {
 	if len(effects.Events) > 0 {
 		stamp = d.cfg.Clock.Now().Wall
 	}
-	if len(effects.Writes) > 0 {
-		d.disk.written = effects.Seq
-		d.db.Write(effects.Writes, effects.Seq)
-		d.owed.survey = true
-	}
+	d.write(&effects)
 	d.disk.syncAt = min(d.disk.syncAt, effects.SyncAt)
 	if effects.View != nil {
 		d.restamp(effects.View)

@@ -48,12 +48,13 @@ type Daemon struct {
 
 	// These are nil off the network. They are set under mu before any goroutine
 	// that reads them without it begins.
-	mux     *transport.Mux
-	mesh    *links.Mesh
-	tunnel  *tunnel.Tunnel
-	fleet   *fleetWatch
-	canvass *canvass.Node
-	lookout *lookout
+	mux        *transport.Mux
+	mesh       *links.Mesh
+	tunnel     *tunnel.Tunnel
+	fleet      *fleetWatch
+	canvass    *canvass.Node
+	lookout    *lookout
+	statements *statementFiles
 
 	closers []io.Closer // in the order of opening
 	once    sync.Once
@@ -72,12 +73,13 @@ type Daemon struct {
 	// turnstile is held by the one caller that may have or wait for mu on any other business than a removal's.
 	turnstile sync.Mutex
 	// mu is never held while waiting for the disk or the network.
-	mu       sync.Mutex
-	replica  *replica.Replica
-	timer    *time.Timer
-	disk     diskState
-	owed     owed
-	reviewed *view.View // the last that the links were chosen by
+	mu            sync.Mutex
+	replica       *replica.Replica
+	replicaConfig replica.Config
+	timer         *time.Timer
+	disk          diskState
+	owed          owed
+	reviewed      *view.View // the last that the links were chosen by
 }
 
 var _ api.Service = (*Daemon)(nil)
@@ -140,7 +142,7 @@ func Connect(dir string) (api.Service, error) {
 		} else if !errors.Is(err, api.ErrNotRunning) {
 			return nil, err
 		}
-		d, err := open(Config{Dir: dir}, 100*time.Millisecond)
+		d, err := open(Config{Dir: dir, command: true}, 100*time.Millisecond)
 		if err == nil {
 			return d, nil
 		}
@@ -151,12 +153,7 @@ func Connect(dir string) (api.Service, error) {
 	}
 }
 
-// open loads a state directory.
-func open(cfg Config, patience time.Duration) (*Daemon, error) {
-	id, err := store.LoadIdentity(cfg.Dir)
-	if err != nil {
-		return nil, err
-	}
+func newDaemon(cfg Config, id store.Identity) *Daemon {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Clock = clock.Watch(cmp.Or[clock.Clock](cfg.Clock, clock.System{}))
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
@@ -164,6 +161,16 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}
+	return d
+}
+
+// open loads a state directory.
+func open(cfg Config, patience time.Duration) (*Daemon, error) {
+	id, err := store.LoadIdentity(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	d := newDaemon(cfg, id)
 	if err = d.openDisk(patience); err == nil {
 		if err = d.attention.resume(d.db); err == nil {
 			err = d.openReplica()
@@ -181,8 +188,11 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 func (d *Daemon) openReplica() (err error) {
 	key, invitation := d.id.Key(), d.id.Invitation
 	var barred []wire.Key
-	if d.bars, barred, err = store.OpenBars(filepath.Join(d.cfg.Dir, store.BarsFile), invitation.Log); err != nil {
-		return err
+	d.bars, barred, err = store.OpenBars(filepath.Join(d.cfg.Dir, store.BarsFile), invitation.Log)
+	if err != nil {
+		d.cfg.Logger.Warn("some removals may be forgotten, so this device counts as restored", "cause", err)
+		d.db.Write(replica.MarkRestored(), 0)
+		d.db.Disown()
 	}
 	d.closers = append(d.closers, d.bars)
 	scope := chain.RememberOrders(wire.Scope{Log: invitation.Log})
@@ -191,12 +201,13 @@ func (d *Daemon) openReplica() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.cfg.Clock.Now()
-	d.replica, err = replica.Open(replica.Config{
+	d.replicaConfig = replica.Config{
 		Scope:    scope,
 		Self:     key,
 		Exchange: key.Exchange(),
 		Disk:     d.db,
 		Barred:   barred,
+		KeepMark: d.cfg.command,
 		Attended: d.cfg.Attended || len(d.cfg.Hooks) > 0,
 		Spent:    clock.ThreadTime,
 		Witness:  d.witness,
@@ -205,9 +216,11 @@ func (d *Daemon) openReplica() (err error) {
 		Machine:  d.cfg.Clock.Machine(),
 		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
-	}, now)
+	}
+	d.replica, err = replica.Open(d.replicaConfig, now)
 	if err == nil {
-		if d.replica.Unproven() { // the database lacked those bars, and so do its copies
+		if lacked := d.replica.Unproven(); len(lacked) > 0 { // and so do the database's copies
+			d.unsaved.resume(barred, lacked)
 			d.db.Restamp()
 		}
 		d.replica.Survey(now, lease.Surroundings{}) // so that it asks nobody before it has links

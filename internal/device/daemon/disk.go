@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,7 +29,9 @@ type diskState struct {
 	lost            bool          // the database was missing or blank at the start
 	file            fs.FileInfo   // the one that was opened
 	origin          store.Origin  // at the start
-	stamped         *view.View    // the replica's, as of the last Restamp
+	// misread is set while the replica has missed a read, and forfeit once a vital write has been dropped for that.
+	misread, forfeit bool
+	stamped          *view.View // the replica's, as of the last Restamp
 }
 
 func (d *Daemon) openDisk(patience time.Duration) (err error) {
@@ -61,6 +64,7 @@ func (d *Daemon) watchDisk() {
 			return
 		case <-time.After(wait.Coalesced(watchDiskEvery)):
 		}
+		d.reloadIfMisread()
 		now, err := os.Stat(name)
 		gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) // as in a new directory of root's
 		if gone || d.db.Rewound() || err == nil && !os.SameFile(now, d.disk.file) {
@@ -101,25 +105,12 @@ const copiedWarning = "the state directory was copied or restored, or its disk h
 func (d *Daemon) restamp(v *view.View) {
 	switch was := d.disk.stamped; {
 	case was == nil:
-	case overrulesLease(was, v):
-		d.db.Disown()
 	case was.Position != v.Position || len(was.Barred) != len(v.Barred) || len(was.Suspended) != len(v.Suspended):
 		d.db.Restamp()
 	case was.Frozen != v.Frozen || d.replica.Saving():
 		d.db.Restamp()
 	}
 	d.disk.stamped = v
-}
-
-// overrulesLease reports whether a view takes away something that the stored lease would give back if
-// the disk lost that view: by a suspension or a shorter lease. Bars have a file of their own.
-func overrulesLease(was, v *view.View) bool {
-	for key := range v.Suspended {
-		if !was.IsSuspended(key) {
-			return true
-		}
-	}
-	return was.Roster.Len() > 0 && v.Roster.Authority().Lease < was.Roster.Authority().Lease
 }
 
 // startSync needs mu.
@@ -145,6 +136,9 @@ func (d *Daemon) synced(seq uint64, err error) {
 const damageAdvice = "move that file aside and run 'qmesh up' to fetch the log again"
 
 func diskWarning(err error) string {
+	if errors.Is(err, store.ErrUnreadable) {
+		return fmt.Sprintf("nothing can be saved until %s can be read again (%v); removals still take effect; check the disk, and if this lasts, replace it", store.DatabaseFile, err)
+	}
 	if errors.Is(err, wire.ErrDamaged) {
 		return fmt.Sprintf("nothing can be saved in %s (%v); removals still take effect; stop the daemon, %s", store.DatabaseFile, err, damageAdvice)
 	}
@@ -201,4 +195,22 @@ func (d *Daemon) finishSaving(ctx context.Context) {
 		defer cancel()
 		_ = d.flush(ctx) // the replica shows as waiting whatever is still not saved
 	}
+}
+
+// keepSaving has a saver work until the device stops. What it has not saved by then is logged, and fails no stop.
+func (d *Daemon) keepSaving(s *store.Saver, loss string) {
+	d.closers = append(d.closers, sideFile{s, d.cfg.Logger, loss})
+}
+
+type sideFile struct {
+	saver  *store.Saver
+	logger *slog.Logger
+	loss   string
+}
+
+func (f sideFile) Close() error {
+	if err := f.saver.Close(); err != nil {
+		f.logger.Warn(f.loss, "cause", err)
+	}
+	return nil
 }

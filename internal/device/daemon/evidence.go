@@ -65,7 +65,9 @@ func (d *Daemon) Evidence(ctx context.Context, device string) ([]byte, error) {
 	}
 	var statements []visits.Statement
 	if v := d.View(); canvass.MayAsk(v, v.Self) {
-		statements = d.gatherVisits(ctx, key)
+		if statements, err = d.gatherVisits(ctx, key); err != nil {
+			return nil, err
+		}
 	}
 	e, err := ask(d, func(r *replica.Replica, now clock.Time) (incident.Evidence, error) {
 		receipts, err := r.Receipts(now, key)

@@ -61,7 +61,7 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 	defer withdrawals.Close()
 	defer votes.Close()
 	var under uint64
-	var noRoom error // for the votes, which must not keep out the orders behind them
+	var noRoom error // for the votes or the history, which must not keep out the orders and leases behind them
 	take := func(piece []byte) error { return d.importStacked(ctx, in, piece, under) }
 	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) (err error) {
 		if !whole && len(b.Tallies) > 0 && noRoom == nil { // they wait for the entries that hold their changes
@@ -88,7 +88,10 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 		if err != nil {
 			return err
 		} else if !whole && len(b.Past) > 0 {
-			return past.Push(wire.Encode(b))
+			if noRoom == nil {
+				noRoom = past.Push(wire.Encode(b))
+			}
+			return nil
 		}
 		return d.importPiece(ctx, in, b)
 	})
@@ -97,7 +100,7 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 			err = rest.Drain(take)
 		}
 	}
-	for err == nil && past.Len() > 0 {
+	for err == nil && noRoom == nil && past.Len() > 0 {
 		var piece []byte
 		if piece, err = past.Pop(); err == nil {
 			err = take(piece)
@@ -121,7 +124,7 @@ func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bu
 	return ctx.Err()
 }
 
-// importStacked waits for the disk, or a long history would pile up in memory.
+// importStacked waits for the disk, or a long history would pile up in memory. Only the history stops at a disk that refuses.
 func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, piece []byte, under uint64) error {
 	b, err := wire.Decode[chain.Bundle](piece)
 	if err == nil {
@@ -134,5 +137,8 @@ func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, piece []
 	if err := d.importPiece(ctx, in, b); err != nil {
 		return err
 	}
-	return d.flush(ctx)
+	if err := d.flush(ctx); len(b.Past) > 0 {
+		return err
+	}
+	return ctx.Err()
 }

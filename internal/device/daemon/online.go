@@ -1,13 +1,11 @@
 package daemon
 
 import (
-	"errors"
-	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +29,8 @@ const maxWants = 64
 // goOnline opens the port, the tunnels, the links and the local socket.
 func (d *Daemon) goOnline() error {
 	d.bars.Start()
+	d.statements = newStatementFiles(d.cfg.Dir, d.scope())
+	d.keepSaving(d.statements.saver, statementsUnsaved)
 	if d.disk.origin != store.Original {
 		d.db.Restamp()
 		d.db.Sync()
@@ -70,7 +70,7 @@ func (d *Daemon) openNetwork() error {
 	d.closers = append(d.closers, mux)
 
 	cfg := d.cfg.Tunnel
-	cfg.Dir, cfg.Restored = d.cfg.Dir, d.disk.origin == store.Copy
+	cfg.Dir, cfg.Restored = d.cfg.Dir, d.View().Restored
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.gateView, d.cfg.Clock, d.cfg.Logger
 	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
 		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
@@ -119,10 +119,13 @@ func (d *Daemon) endpoints() []string {
 
 func (d *Daemon) openPort() (*transport.Mux, error) {
 	name := filepath.Join(d.cfg.Dir, addressesFile)
-	saved, err := os.ReadFile(name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	saved, err := store.ReadFile(name)
+	if err != nil { // it is only a cache
+		d.cfg.Logger.Warn("cannot recall addresses", "cause", err)
 	}
+	var latest atomic.Pointer[[]byte]
+	saver := store.NewSaver(func() error { return store.WriteFile(name, *latest.Load()) })
+	d.keepSaving(saver, "cannot remember addresses")
 	var hints []directory.Hint
 	for _, c := range d.id.Invitation.Vouchers {
 		hints = append(hints, directory.Hint{Key: c.Key, Addrs: c.Addrs})
@@ -136,9 +139,8 @@ func (d *Daemon) openPort() (*transport.Mux, error) {
 		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Logger: d.cfg.Logger,
 		Small: d.cfg.Tunnel.Userspace, NoDSCP: d.cfg.NoDSCP, Saved: saved, Uplink: directory.Kbits(d.cfg.Tunnel.Uplink.Rate / 1000),
 		Save: func(data []byte) {
-			if err := store.WriteFile(name, data); err != nil {
-				d.cfg.Logger.Warn("cannot remember addresses", "cause", err)
-			}
+			latest.Store(&data)
+			saver.Save()
 		},
 	})
 }

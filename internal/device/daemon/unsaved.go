@@ -37,6 +37,14 @@ type unsavedBar struct {
 	saved   chan struct{}
 }
 
+// resume takes the keys in the bars' file, oldest first, and those of them that the database lacks, whose slots are still in use.
+func (u *unsavedBars) resume(ring, lacked []wire.Key) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	oldest := slices.IndexFunc(ring, func(key wire.Key) bool { return slices.Contains(lacked, key) })
+	u.recent = slices.Clone(ring[oldest:])
+}
+
 // add reports whether the bars' file has room for the key.
 func (u *unsavedBars) add(key wire.Key) (fits bool) {
 	u.mu.Lock()
