@@ -18,7 +18,7 @@ import (
 
 // Limits on a delegate's requests.
 const (
-	// Quota is how many one delegate may have open.
+	// Quota is how many removals one delegate may have open, and how many other requests. So no chore holds up a theft.
 	Quota = 16
 	// MaxBytes leaves a message room for the approvals.
 	MaxBytes = 24 << 10
@@ -118,7 +118,10 @@ func (b *Board) admit(in Request) error {
 		return fmt.Errorf("%w: that is no delegate's request", wire.ErrMalformed)
 	}
 	b.taken = lists.Filter(b.taken, r.Unspent)
-	own := func(p *posting) bool { return p.Change.Warrant.Key == c.Warrant.Key && b.stands(p) }
+	own := func(p *posting) bool {
+		alike := p.Change.OnlyAsksToRemove() == c.OnlyAsksToRemove()
+		return alike && p.Change.Warrant.Key == c.Warrant.Key && b.stands(p)
+	}
 	switch {
 	case slices.ContainsFunc(b.taken, c.Uses().Overlaps):
 		return fmt.Errorf("%w: an earlier request has taken the same uses", wire.ErrReplayed)

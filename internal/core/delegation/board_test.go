@@ -92,6 +92,7 @@ func TestADelegateCannotFloodTheBoard(t *testing.T) {
 		expect(0, d.request(use, ""), nil)
 	}
 	expect(0, d.request(Quota, ""), chain.ErrQuota)
+	expect(0, of(chaintest.Warrant(d.ledger.Roster(), roster.Change{Remove: []wire.Key{{9}}}, Quota+1, noon)), nil)
 	d.Step(roster.RequestLifetime)
 	expect(roster.RequestLifetime, d.request(0, "again"), wire.ErrReplayed)
 	expect(roster.RequestLifetime, d.request(Quota, ""), nil)

@@ -27,12 +27,13 @@ type Examiner struct {
 	named   map[wire.Key]bool
 	borders []netip.Addr
 	kinds   map[wire.Key]string
+	sides   map[string][]End
 	trials  int
 }
 
 // NewExaminer prepares to test the rules of r.
 func NewExaminer(r *roster.Roster) *Examiner {
-	x := &Examiner{Census: NewCensus(r), named: map[wire.Key]bool{}, kinds: map[wire.Key]string{}}
+	x := &Examiner{Census: NewCensus(r), named: map[wire.Key]bool{}, kinds: map[wire.Key]string{}, sides: map[string][]End{}}
 	for _, network := range r.Networks() {
 		for _, rule := range network.Rules {
 			for _, side := range []roster.Selector{rule.From, rule.To} {
@@ -61,7 +62,7 @@ func (x *Examiner) Test(a Assertion, now time.Time) (counterexample string, _ er
 	sources, tested := x.ends(a.Flows.From, a.Flows.Except), false
 	for _, to := range x.ends(a.Flows.To, nil) {
 		services := x.services(&a.Flows, to)
-		for _, from := range sources {
+		for _, from := range x.worthTrying(a, sources, to, services) {
 			if x.trials > maxTrials {
 				return "", fmt.Errorf("%w: the assertions cover more than %d kinds of flow; name a network or a tag in the widest", roster.ErrLimit, maxTrials)
 			}
@@ -77,6 +78,22 @@ func (x *Examiner) Test(a Assertion, now time.Time) (counterexample string, _ er
 		return "both sides are the same device, so it tests nothing", nil
 	}
 	return "", nil
+}
+
+// worthTrying returns the sources whose flows could refute an assertion. One is enough where nothing lets anyone in.
+func (x *Examiner) worthTrying(a Assertion, sources []End, to End, services []Service) []End {
+	admits := func(name string) bool {
+		network, _ := x.r.Network(name)
+		return network.Open() || slices.ContainsFunc(network.Rules, func(rule roster.Rule) bool {
+			x.trials++
+			return selects(&rule.To, name, to) && slices.ContainsFunc(services, func(s Service) bool { return serves(&rule, s) })
+		})
+	}
+	if a.Allow || slices.ContainsFunc(to.Member.Networks, admits) {
+		return sources
+	}
+	other := slices.IndexFunc(sources, func(from End) bool { return from.Member.Key != to.Member.Key })
+	return sources[:other+1]
 }
 
 func (x *Examiner) try(v *view.View, allow bool, from, to End, services []Service) string {
@@ -97,6 +114,11 @@ func (x *Examiner) try(v *view.View, allow bool, from, to End, services []Servic
 
 // ends returns what a side matches. Of members that are alike it keeps two, so that there is a flow between them.
 func (x *Examiner) ends(s roster.Selector, except []string) (ends []End) {
+	side := fmt.Sprint(s, except)
+	if known, ok := x.sides[side]; ok {
+		return known
+	}
+	defer func() { x.sides[side] = ends }()
 	seen, candidates := map[string]int{}, x.candidates("", s)
 	x.trials += len(candidates)
 	for _, m := range candidates {

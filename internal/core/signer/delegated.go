@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -69,8 +70,13 @@ func (s *Session) DraftRequest(c roster.Change, taken []roster.Uses) (*roster.Ch
 // Request returns the delegate's open request for a change, or else signs one. That must not leave until the record is durable.
 func (s *Session) Request(c roster.Change, open []delegation.Request, taken []roster.Uses) (delegation.Request, error) {
 	for _, r := range open {
-		if r.Change.Warrant.Key == s.rules.Self && Intent(*r.Change) == Intent(c) && s.CheckRequest(r.Change, s.now.Unix()) == nil {
+		if s.repeatsRequest(c, r.Change) && s.CheckRequest(r.Change, s.now.Unix()) == nil {
 			return r, nil
+		}
+	}
+	for _, item := range s.Survey().Waiting {
+		if queued := item.Change(); s.repeatsRequest(c, &queued) && !s.spent(item) {
+			return delegation.Request{Change: &queued, Tally: chain.Tally{Change: queued.ID()}}, nil
 		}
 	}
 	request, err := s.DraftRequest(c, taken)
@@ -81,6 +87,28 @@ func (s *Session) Request(c roster.Change, open []delegation.Request, taken []ro
 		return delegation.Request{}, err
 	}
 	return delegation.Request{Change: request, Tally: chain.Tally{Change: request.ID()}}, nil
+}
+
+// repeatsRequest reports whether c comes of the same command as one of this delegate's requests. An expiry such as "14d" has moved on with the clock.
+func (s *Session) repeatsRequest(c roster.Change, request *roster.Change) bool {
+	if request.Warrant == nil || request.Warrant.Key != s.rules.Self {
+		return false
+	}
+	const prompt = time.Minute // between reading the expiry and signing
+	drift := s.now.Sub(time.UnixMilli(request.Made)) + prompt
+	turnBack := func(now *roster.Expiry, then roster.Expiry) {
+		if *now > then && now.Time().Sub(then.Time()) <= drift {
+			*now = then
+		}
+	}
+	c.Add, c.Edit = slices.Clone(c.Add), slices.Clone(c.Edit)
+	for i := range min(len(c.Add), len(request.Add)) {
+		turnBack(&c.Add[i].Expires, request.Add[i].Expires)
+	}
+	for i := range min(len(c.Edit), len(request.Edit)) {
+		turnBack(&c.Edit[i].Expires, request.Edit[i].Expires)
+	}
+	return Intent(c) == Intent(*request)
 }
 
 // ForfeitUses keeps an admin whose record was lost from endorsing with any use that it may have pledged. It names the delegates concerned.

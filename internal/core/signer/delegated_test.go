@@ -331,6 +331,21 @@ func TestAnAgentThatLostItsRecordSpendsNoUseAgain(t *testing.T) {
 	}
 }
 
+func TestARerunWithATimeFromNowIsTheSameRequest(t *testing.T) {
+	h, record := newHelpdesk(t, 10), &signer.Record{}
+	ask := func(after, lasts time.Duration) delegation.Request {
+		now, c := h.time().Add(after), h.hire("locum")
+		c.Add[0].Expires = roster.Expiry(now.Add(lasts).Unix())
+		r, err := signer.Admin{Key: chaintest.Helpdesk, Record: record, Now: now}.Begin(h.mesh).Request(c, h.open, nil)
+		h.must(err)
+		return r
+	}
+	h.open = append(h.open, ask(0, time.Hour))
+	if id := h.open[0].Tally.Change; ask(5*time.Minute, time.Hour).Tally.Change != id || ask(5*time.Minute, 2*time.Hour).Tally.Change == id {
+		t.Error("the same command makes a second request, or another command makes none")
+	}
+}
+
 func TestTooFewAgentsLeaveNothingInTheQueue(t *testing.T) {
 	h := newHelpdesk(t, 10)
 	h.ask(h.hire("new"))

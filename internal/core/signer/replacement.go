@@ -86,6 +86,9 @@ func strandedBy(before, after *roster.Roster, c *roster.Change) error {
 		if len(rivals) > 0 && !slices.ContainsFunc(rivals, func(m *roster.Member) bool { return slices.ContainsFunc(m.Routes, covers) }) {
 			return fmt.Errorf("%w: %s routes part of %s, so %s would get none of it; take that away first, with 'qmesh route remove'", roster.ErrTaken, rivals[0].Name, route, heir.Name)
 		}
+		if len(rivals) > 0 && !slices.ContainsFunc(rivals, func(m *roster.Member) bool { return m.In(heir.Networks[0]) }) {
+			return fmt.Errorf("%w: %s routes %s at another site, so %s would get none of it; first take %[2]s out of the networks that they share", roster.ErrTaken, rivals[0].Name, route, heir.Name)
+		}
 	}
 	return nil
 }
@@ -133,12 +136,11 @@ func (p *previewer) successors(c roster.Change) {
 	})
 }
 
-// FutureOwners returns who would own each device that some items add after r. A successor that names
+// FutureOwners returns who would own each device that some changes add after r. A successor that names
 // no owner has its predecessor's, whether that is a member, is removed, or waits to be added itself.
-func FutureOwners(r *roster.Roster, items []Item) map[wire.Key]string {
+func FutureOwners(r *roster.Roster, changes []roster.Change) map[wire.Key]string {
 	owners, replaces := map[wire.Key]string{}, map[wire.Key]wire.Key{}
-	for _, item := range items {
-		c := item.Change()
+	for _, c := range changes {
 		for _, m := range c.Add {
 			owners[m.Key], replaces[m.Key] = m.Owner, c.Replaced(m.Key)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +79,60 @@ func TestAReplacementThatWasSavedOutOfSightKeepsItsGrant(t *testing.T) {
 					t.Errorf("it has landed, and is still owed: %+v", left)
 				}
 			})
+		}
+	}
+}
+
+func TestAReplacementLosesNoSubnetToAnotherClinic(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	route := func(device string) roster.Change {
+		return roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(device), Join: []string{"gateways"}, AddRoutes: []netip.Prefix{lan}}}}
+	}
+	r := w.mesh.Roster()
+	for _, c := range []roster.Change{route(laptop), w.remove(laptop), route("clinic-2-device-1")} {
+		r, _ = r.Apply(c)
+	}
+	if shown, _ := signer.Preview(r, w.replace(laptop, "new")); !strings.Contains(strings.Join(shown, "\n"), "at another site") {
+		t.Errorf("an approver sees %q", shown)
+	}
+}
+
+func TestAGrantReachesAnotherPersonsDeviceOnlyKnowingly(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	c := w.replace(laptop, "new")
+	c.Add[0].Owner = "0413"
+	w.propose(1, w.mesh, c)
+	id := w.propose(2, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: c.Replaces, Join: []string{"clinic-2"}}}})
+	if e, _ := w.leftOut(3, id); !strings.Contains(e.Why, "passes that to new") {
+		t.Errorf("approving all leaves it out: %q", e.Why)
+	}
+	after, _ := w.mesh.Roster().Apply(c)
+	if shown, _ := signer.Preview(after, w.item(id).Change()); !strings.Contains(strings.Join(shown, "\n"), "new gains free access") {
+		t.Errorf("an approver sees %q", shown)
+	}
+}
+
+func TestAWaitingRestrictionOutlastsItsDevicesReplacement(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.land(w.tag(laptop, "finance"), 1, 2, 3, 4, 5)
+	site := w.mesh.Clone()
+	id := w.propose(6, site, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Untag: []string{"finance"}}}})
+	w.land(w.replace(laptop, "new"), 1, 2, 3, 4, 5)
+	w.sync(site)
+	if !w.listed(id) {
+		t.Errorf("it no longer waits\n%s", w)
+	}
+}
+
+func TestNoAdminApprovesWhatTheLogWouldMisapply(t *testing.T) {
+	for _, format := range []uint64{4, roster.MergeFormat} {
+		w := newWorldIn(t, format, 9, 0)
+		w.land(w.tag(laptop, "x"), 1, 2, 3, 4, 5)
+		w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Untag: slices.Repeat([]string{"x"}, 17000)}}})
+		id := w.propose(2, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key("clinic-2-device-1"), Expires: 1 << 32}}})
+		e, _ := w.leftOut(3, id)
+		if err := w.begin(3, w.mesh).Misapplied(w.item(id)); (err != nil) != (format == 4) || (e.Why != "") != (format == 4) {
+			t.Errorf("in format %d an approver gets %v, and %q", format, err, e.Why)
 		}
 	}
 }

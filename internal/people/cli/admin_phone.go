@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,9 @@ phones, see "qmesh add --help".`,
 		if err = errors.Join(err, roster.CheckName(row.Name), checkUnlikeKeys(s.view.Roster(), row.Name)); err != nil {
 			return err
 		}
+		if _, err := parseExpiry(row.Expires, time.Now()); err != nil {
+			return err
+		}
 		m, err := fillMember(roster.Member{}, row, inventory.Row{})
 		if err != nil {
 			return err
@@ -62,7 +66,7 @@ phones, see "qmesh add --help".`,
 		}
 		c := roster.Change{Add: []roster.Member{m}}
 		if replace != "" {
-			if _, err := s.replacing(ctx, &c, replace, m.Key, false); err != nil {
+			if _, err := s.replacing(ctx, &c, replace, &c.Add[0], false); err != nil {
 				return err
 			}
 		}

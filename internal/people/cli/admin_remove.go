@@ -53,7 +53,7 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		args = slices.Concat(args, listed)
 		keys, err := s.findAll(ctx, args)
 		if len(args) == 0 {
-			keys, err = s.ownedBy(tidyOwner(owner))
+			keys, err = s.ownedBy(ctx, tidyOwner(owner))
 			s.reason = removal.LeaverReason(tidyOwner(owner), s.reason)
 			err = cmp.Or(err, roster.CheckReason(s.reason))
 		}
@@ -68,7 +68,13 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
 			return nil
 		}
-		if err := s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen}); err != nil {
+		err = s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
+		if missed := s.checkLeft(ctx, tidyOwner(owner), left); err == nil {
+			err = missed
+		} else if missed != nil {
+			s.notef("WARNING: %s.", failureLine(missed))
+		}
+		if err != nil {
 			return err
 		}
 		return s.confirmRemoved(ctx, done)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -29,6 +30,9 @@ type rollout struct {
 	// lines holds the line of each device in change.Add.
 	lines   []int
 	skipped []wire.Key
+	// named holds the line of each new name, and gone the key of each removed one.
+	named map[string]int
+	gone  map[string]wire.Key
 }
 
 // run proposes whatever is left to do.
@@ -44,10 +48,13 @@ func (o *rollout) run(ctx context.Context, table inventory.Table) error {
 	}
 	skipped := lists.Set(o.skipped)
 	waiting := lists.Filter(o.view.Survey().Waiting, func(item signer.Item) bool {
-		return item.Approved && slices.ContainsFunc(item.Change().Add, func(m roster.Member) bool { return skipped[m.Key] })
+		return (item.Approved || o.delegated()) && slices.ContainsFunc(item.Change().Add, func(m roster.Member) bool { return skipped[m.Key] })
 	})
-	if len(waiting) == 0 {
+	switch {
+	case len(waiting) == 0:
 		return nil
+	case o.delegated():
+		return notAccepted(waiting[0])
 	}
 	return o.decideAndName(ctx, decision{approve: waiting})
 }
@@ -73,6 +80,10 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 	}
 
 	approved, problems := o.view.Roster(), table.Problems
+	o.named, o.gone = map[string]int{}, map[string]wire.Key{}
+	for removed := range approved.AllRemoved() {
+		o.gone[removed.Name] = removed.Key
+	}
 	for i, row := range rows {
 		if errs[i] == nil && !o.skips(approved, row, &members[i]) {
 			errs[i] = o.add(ctx, row, members[i])
@@ -90,22 +101,33 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 // skips reports whether an earlier run has enrolled a row. It warns if the device is no longer as the row says.
 func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) bool {
 	known, member := r.Member(m.Key)
-	if namesake, ok := r.ByName(m.Name); ok && m.Phone() && row.Replace == "" { // its key file may be gone
-		if namesake.Via == m.Via && o.agrees(namesake, m, row) {
-			known, member = namesake, true
-			delete(o.fresh, phoneFile(o.keyDir, m.Name))
+	if file := phoneFile(o.keyDir, m.Name); m.Phone() && row.Replace == "" { // its key file may be gone
+		namesake, taken := r.ByName(m.Name)
+		key, removed := o.gone[m.Name]
+		switch {
+		case taken && namesake.Via == m.Via && o.agreed(namesake, *m, row):
+			known, member, m.Key = namesake, true, namesake.Key
+			delete(o.fresh, file)
+		case !taken && removed && o.fresh[file] != nil:
+			m.Key = key
+			delete(o.fresh, file)
 		}
 	}
+	replaced := cmp.Or(row.Replace, o.defaults.Replace)
 	switch gone, removed := r.Removed(m.Key); {
-	case o.csv == "" || row.Replace != "" && !anyRemoved(r, row.Replace):
+	case replaced != "" && !anyRemoved(r, replaced):
 		return false
+	case o.csv == "": // a delegate is told to run its command again
+		if !member || !o.delegated() || o.wantsVoucher(row) || !o.agreed(known, *m, row) {
+			return false
+		}
 	case !member && removed && gone.Name == m.Name:
 		o.notef("WARNING: %s: line %d: %s has been removed since. To return, it must join again with new keys.", o.csv, row.Line, m.Name)
 	case member && !m.Phone() && known.Tunnel != m.Tunnel: // somebody else has enrolled the key
 		return false
 	case !member || known.Name != m.Name || o.wantsVoucher(row) && !r.Authority().IsVoucher(known.Key):
 		return false
-	case !o.agrees(known, m, row):
+	case !o.agreed(known, *m, row):
 		o.notef("WARNING: %s: line %d: %s is already a member, but differs from this row. To change it, use 'qmesh edit' or 'qmesh route add'.", o.csv, row.Line, m.Name)
 	}
 	o.skipped = append(o.skipped, m.Key)
@@ -114,6 +136,14 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 
 func anyRemoved(r *roster.Roster, device string) bool {
 	return slices.ContainsFunc(policy.Candidates(r, device), func(c policy.Candidate) bool { return c.Member == nil })
+}
+
+// agreed is agrees as of an earlier run, when a time from now such as 14d ended sooner.
+func (o *rollout) agreed(known *roster.Member, asked roster.Member, row inventory.Row) bool {
+	if _, fromNow := parseSpan(cmp.Or(row.Expires, o.defaults.Expires)); fromNow && known.Expires != 0 {
+		asked.Expires = min(asked.Expires, known.Expires)
+	}
+	return o.agrees(known, &asked, row)
 }
 
 // agrees reports whether a member has all that a row asks for.
@@ -135,9 +165,14 @@ func (o *rollout) wantsVoucher(row inventory.Row) bool {
 // add puts a row into the change. Adding a member again as a voucher promotes it.
 func (o *rollout) add(ctx context.Context, row inventory.Row, m roster.Member) error {
 	r := o.view.Saved()
-	if err := checkUnlikeKeys(r, m.Name); err != nil {
+	_, past := parseExpiry(cmp.Or(row.Expires, o.defaults.Expires), time.Now())
+	if err := cmp.Or(past, checkUnlikeKeys(r, m.Name)); err != nil {
 		return err
 	}
+	if line, taken := o.named[m.Name]; taken && o.csv != "" {
+		return fmt.Errorf("%w: another device has this name, on line %d", roster.ErrTaken, line)
+	}
+	o.named[m.Name] = row.Line
 	if old := cmp.Or(row.Replace, o.defaults.Replace); old != "" {
 		seat, err := o.replace(ctx, old, &m)
 		if err != nil {
@@ -168,9 +203,7 @@ func (o *rollout) replace(ctx context.Context, old string, m *roster.Member) (se
 	if m.Expires != 0 {
 		return false, withNext(fmt.Errorf("%s keeps the expiry of %.70s", m.Name, old), "give it none here, and then use 'qmesh edit --expires'")
 	}
-	place, err := o.replacing(ctx, &o.change, old, m.Key, o.csv != "")
-	// What the old device has is inherited and not granted, so that a concurrent withdrawal of it holds.
-	m.Networks, m.Tags, m.Routes = lists.Without(m.Networks, place.Networks), lists.Without(m.Tags, place.Tags), lists.Without(m.Routes, place.Routes)
+	place, err := o.replacing(ctx, &o.change, old, m, o.csv != "")
 	if err != nil || !place.Voucher {
 		return false, err
 	}

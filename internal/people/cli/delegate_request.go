@@ -95,7 +95,8 @@ func (s *sitting) signRequest(ctx context.Context, c roster.Change) (r delegatio
 		}
 		return err
 	})
-	if err != nil {
+	queued := func(item signer.Item) bool { return item.Hash() == r.Tally.Change }
+	if err != nil || slices.ContainsFunc(s.view.Survey().Waiting, queued) {
 		return r, err
 	}
 	return r, s.svc.Request(ctx, r)
@@ -133,10 +134,14 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 	return s.whyNotLogged(r, open)
 }
 
+func notAccepted(item signer.Item) error {
+	return withNext(fmt.Errorf("it is not accepted yet: %s", signatures(item)), "see 'qmesh pending %s'", item.ID)
+}
+
 func (s *sitting) whyNotLogged(r delegation.Request, open bool) error {
 	waiting, k := s.view.Survey().Waiting, s.ledger.Roster().Authority().K
 	if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == r.Tally.Change }); i >= 0 {
-		return withNext(fmt.Errorf("it is not accepted yet: %s", signatures(waiting[i])), "see 'qmesh pending %s'", waiting[i].ID)
+		return notAccepted(waiting[i])
 	}
 	next := fmt.Sprintf("the request stays open for %.0f minutes in all; run this again to follow it, or ask an admin", roster.RequestLifetime.Minutes())
 	switch err := s.view.CheckRequest(r.Change, time.Now().Unix()); {

@@ -14,6 +14,15 @@ const expiresHelp = "end their access at `WHEN`: the start of a day such as 2027
 
 // parseExpiry reads when access ends. A date with no zone is in that of now. Empty text gives 0.
 func parseExpiry(text string, now time.Time) (roster.Expiry, error) {
+	expires, err := readExpiry(text, now)
+	if err == nil && text != "" && expires.Time().Before(now.Truncate(time.Second)) {
+		return 0, fmt.Errorf("expiry %.40q is past: it is now %s", text, now.Format("2006-01-02 15:04 MST"))
+	}
+	return expires, err
+}
+
+// readExpiry is parseExpiry for an end that may be past.
+func readExpiry(text string, now time.Time) (roster.Expiry, error) {
 	switch strings.ToLower(text) {
 	case "":
 		return 0, nil
@@ -21,13 +30,10 @@ func parseExpiry(text string, now time.Time) (roster.Expiry, error) {
 		return roster.Never, nil
 	}
 	when, err := parseWhen(text, now)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, fmt.Errorf("expiry %.40q: %w", text, err)
-	case when.Before(now):
-		return 0, fmt.Errorf("expiry %.40q is past: it is now %s", text, now.Format("2006-01-02 15:04 MST"))
 	}
-	return roster.Expiry(when.Unix()), nil
+	return roster.Expiry(max(when.Unix(), 1)), nil
 }
 
 func parseWhen(text string, now time.Time) (time.Time, error) {
@@ -53,9 +59,9 @@ func parseSpan(text string) (time.Duration, bool) {
 	return length, err == nil && !strings.HasSuffix(text, "0")
 }
 
-// firstExpiry is parseExpiry for a new device, for which never needs no saying.
+// firstExpiry is readExpiry for a new device, for which never needs no saying.
 func firstExpiry(text string, now time.Time) (roster.Expiry, error) {
-	expires, err := parseExpiry(text, now)
+	expires, err := readExpiry(text, now)
 	if expires == roster.Never {
 		return 0, nil
 	}

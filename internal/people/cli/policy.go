@@ -193,9 +193,6 @@ func (a *app) readPolicy(ctx context.Context, svc api.Service, name string, over
 	for _, position := range source.past.Positions {
 		source.labels = append(source.labels, fmt.Sprint("entry ", position))
 	}
-	if source.past.Lacks > 0 && !overwrite {
-		a.notef("WARNING: this device holds the log only after entry %d, so it cannot tell whether the file undoes an earlier change. A voucher can.", source.past.Lacks)
-	}
 	return source, err
 }
 
@@ -231,7 +228,7 @@ func (s *policySource) plan(r *roster.Roster) (_ *policyPlan, err error) {
 	}
 	failures, err := file.Test(after, time.Now())
 	p := &policyPlan{Undoes: []string{}, Unlisted: orEmpty(unlisted), Assertions: len(file.Tests), Failures: orEmpty(failures), change: c}
-	for _, u := range policyfile.Undone(c, s.past.Changes, time.Now()) {
+	for _, u := range policyfile.Undone(r, c, s.past.Changes, time.Now()) {
 		p.Undoes = append(p.Undoes, s.labels[u.Index]+": "+signer.Describe(r, &roster.Change{Networks: []roster.NetworkEdit{u.Part}})[0])
 	}
 	return p, err
@@ -257,6 +254,9 @@ func (s *policySource) refusal(p *policyPlan) error {
 		return withNext(fmt.Errorf("%s: %s failed", s.name, count(len(p.Failures), "assertion")), "correct the rules, or the assertions")
 	case len(p.Undoes) > 0 && !s.overwrite:
 		return withNext(fmt.Errorf("%s would undo what was done with 'qmesh rules'", s.name), "bring the file up to date from 'qmesh policy show', or pass --overwrite if you mean that")
+	case s.past.Lacks > 0 && len(p.change.Networks) > 0 && !s.overwrite:
+		return withNext(fmt.Errorf("this device holds the log only after entry %d, so it cannot tell whether %s undoes an earlier change", s.past.Lacks, s.name),
+			"run this at a voucher, or pass --overwrite")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -77,7 +78,7 @@ func TestAChangeThatLandsMeanwhileKeepsItsEffect(t *testing.T) {
 	}
 
 	again := propose(t, r, file+"\nany -> any tcp/23")
-	if undone := Undone(again, []roster.Change{byHand, waiting}, today); len(undone) != 2 || undone[0].Part.Revoke[0].Ports[0].First != 22 || undone[1].Part.Allow[0].Ports[0].First != 53 {
+	if undone := Undone(r, again, []roster.Change{byHand, waiting}, today); len(undone) != 2 || undone[0].Part.Revoke[0].Ports[0].First != 22 || undone[1].Part.Allow[0].Ports[0].First != 53 {
 		t.Errorf("the stale file undoes %+v", undone)
 	}
 }
@@ -131,4 +132,49 @@ func FuzzApply(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestUndoneFollowsDevicesAndClearings(t *testing.T) {
+	const first, named = "network clinic-1\nany -> any icmp\n", "device:clinic-1-device-1 -> any tcp/443"
+	r := clinics(1)
+	old, _ := r.ByName("clinic-1-device-1")
+	heir := chaintest.Device{Name: old.Name}.Member(2)
+	var past []roster.Change
+	land := func(text string, fromPolicy bool) {
+		c := propose(t, r, text)
+		c.FromPolicy = fromPolicy
+		r, past = apply(t, r, c), append(past, c)
+	}
+	expect := func(text string, want int) {
+		t.Helper()
+		if undone := Undone(r, propose(t, r, text), past, today); len(undone) != want {
+			t.Errorf("%q undoes %+v", text, undone)
+		}
+	}
+	land(first+named, true)
+	land(first, false)
+	r = apply(t, r, roster.Change{Remove: []wire.Key{old.Key}, Replaces: old.Key, Add: []roster.Member{heir}})
+	expect(first+named, 1)
+	land("network clinic-1\nopen", false)
+	expect("network clinic-1\nclosed", 1)
+	land(first, true)
+	expect(first+"any -> any tcp/22", 0)
+}
+
+func TestManyWideAssertionsFitTheCoop(t *testing.T) {
+	var c roster.Change
+	for i := range 140 * 10 {
+		c.Add = append(c.Add, chaintest.Device{Name: fmt.Sprint("d", i), Networks: []string{fmt.Sprint("n", i%140)}, Tags: []string{fmt.Sprint("t", i/280)}}.Member(1))
+	}
+	for i := range 140 {
+		c.Networks = append(c.Networks, roster.NetworkEdit{Name: fmt.Sprint("n", i), Rules: &[]roster.Rule{{Proto: 1}}})
+	}
+	r := apply(t, roster.Empty(), c)
+	file, err := Parse(r, "network n0\nclosed\n"+strings.Repeat("deny any -> any tcp/23\n", 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if failures, err := file.Test(r, today); err != nil || failures != nil {
+		t.Error(failures, err)
+	}
 }

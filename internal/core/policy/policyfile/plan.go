@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 )
@@ -74,32 +75,58 @@ type Undoing struct {
 
 // Undone finds where c reverses the last word on a rule, if no policy file said that: the file's author may
 // never have seen it. earlier holds changes, oldest first. A rule that has ended may go.
-func Undone(c roster.Change, earlier []roster.Change, now time.Time) (found []Undoing) {
+func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time.Time) (found []Undoing) {
 	newestFirst := map[string][]Undoing{}
 	for i, change := range slices.Backward(earlier) {
 		for _, edit := range change.Networks {
+			edit.Allow, edit.Revoke = asNamedNow(r, edit.Allow), asNamedNow(r, edit.Revoke)
 			newestFirst[edit.Name] = append(newestFirst[edit.Name], Undoing{i, edit})
 		}
 	}
 	for _, edit := range c.Networks {
+		past := newestFirst[edit.Name]
+		present, _ := r.Network(edit.Name)
 		reverses := func(part roster.NetworkEdit, did func(Undoing) bool) {
-			past := newestFirst[edit.Name]
 			if i := slices.IndexFunc(past, did); i >= 0 && !earlier[past[i].Index].FromPolicy {
 				part.Name = edit.Name
 				found = append(found, Undoing{past[i].Index, part})
 			}
 		}
 		for _, rule := range edit.Allow {
-			reverses(roster.NetworkEdit{Revoke: []roster.Rule{rule}}, func(u Undoing) bool { return u.Part.Open || slices.ContainsFunc(u.Part.Revoke, rule.Equal) })
+			reverses(roster.NetworkEdit{Revoke: []roster.Rule{rule}}, func(u Undoing) bool {
+				return u.Part.Open && present.Open() || slices.ContainsFunc(u.Part.Revoke, rule.Equal)
+			})
 		}
 		for _, rule := range edit.Revoke {
 			if !rule.Ends.PassedBy(now) {
 				reverses(roster.NetworkEdit{Allow: []roster.Rule{rule}}, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
 			}
 		}
+		if edit.Only && len(edit.Allow) == 0 {
+			reverses(roster.NetworkEdit{Open: true}, func(u Undoing) bool { return u.Part.Open })
+		}
 		if edit.Open {
 			reverses(roster.NetworkEdit{Only: true}, func(u Undoing) bool { return u.Part.EditsRules() })
 		}
 	}
 	return found
+}
+
+// asNamedNow returns past rules as a file would mean them today: of a replaced device's successor, or of a removed one's namesake.
+func asNamedNow(r *roster.Roster, rules []roster.Rule) []roster.Rule {
+	now := func(key wire.Key) wire.Key {
+		if key == (wire.Key{}) || r.Has(key) {
+			return key
+		}
+		key = r.Holder(key)
+		if namesake, ok := r.ByName(r.Name(key)); ok {
+			return namesake.Key
+		}
+		return key
+	}
+	rules = slices.Clone(rules)
+	for i := range rules {
+		rules[i].From.Device, rules[i].To.Device = now(rules[i].From.Device), now(rules[i].To.Device)
+	}
+	return rules
 }
