@@ -44,6 +44,7 @@ type Pass struct {
 	generation uint32
 	leaders    leaders
 	astray     bool
+	ownStack   bool
 
 	// A batch mostly repeats one flow, and such a run is judged once.
 	last        header
@@ -91,7 +92,7 @@ func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 		g.layout = g.layout.next(v)
 		g.generation++
 	}
-	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders, astray: g.astray}
+	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders, astray: g.astray, ownStack: g.ownStack}
 }
 
 // An Origin checks where a packet really came from, given where the log says that its source lies.
@@ -176,7 +177,7 @@ func (p *Pass) route(src, dst [4]byte, origin Origin) (verdict Verdict, from, to
 	}
 	verdict.Pair = cmp.Or(p.pairBeyond(from, verdict.From), p.pairBeyond(to, verdict.To))
 	switch {
-	case verdict.From == verdict.To, remote(verdict.From) && remote(verdict.To):
+	case verdict.From == verdict.To && !p.turnsBack(verdict, from, to), remote(verdict.From) && remote(verdict.To):
 		verdict.Refusal = ErrTransit
 	case p.astray && (onOwnLAN(from, verdict.From) || onOwnLAN(to, verdict.To)):
 		verdict.Refusal = ErrAstray
@@ -184,6 +185,11 @@ func (p *Pass) route(src, dst [4]byte, origin Origin) (verdict Verdict, from, to
 		verdict.Refusal = ErrLapsed
 	}
 	return verdict, from, to
+}
+
+// turnsBack reports whether a packet passes between this device and a machine of a subnet that it carries. Only the kernel brings the gate such packets.
+func (p *Pass) turnsBack(verdict Verdict, from, to End) bool {
+	return verdict.To == nil && from.Routed() != to.Routed() && !p.ownStack
 }
 
 // remote reports whether a neighbour is another daemon, rather than this device or its phone.

@@ -33,11 +33,12 @@ func (g *Gate) SetLeader(gateway, leader wire.Key) {
 	g.leaders = next
 }
 
-// SetAstray closes this device's subnets while it may be on another LAN with their numbers.
-func (g *Gate) SetAstray(astray bool) {
+// SetAstray closes this device's subnets while it may be on another LAN with their numbers. It reports whether that is news.
+func (g *Gate) SetAstray(astray bool) (changed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.astray = astray
+	changed, g.astray = g.astray != astray, astray
+	return changed
 }
 
 func onOwnLAN(e End, neighbour *roster.Member) bool { return neighbour == nil && e.Routed() }

@@ -98,3 +98,24 @@ func TestConnectionsFollowTheLead(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeaderAndItsSubnetReachEachOtherByTheRules(t *testing.T) {
+	s := paired(t, "spare")
+	s.rules("north", scannerAt+" -> any tcp/104")
+	s.gate.SetLeader(s.key("gateway"), s.key("spare"))
+	s.connect(scannerAt, "", 9, "spare", "")
+	s.want(ErrNoRule, "", s.tcp(scannerAt, 9, "spare", 23, flagSYN))
+	s.want(ErrTransit, "", s.tcp(scannerAt, 9, "192.168.7.10", 104, flagSYN))
+}
+
+func TestALapsedPairPassesItsPhonesOnlyBetweenVouchers(t *testing.T) {
+	s := paired(t, "spare")
+	s.rules("north", "any -> any any")
+	s.gate.SetLeader(s.key("gateway"), s.key("spare"))
+	s.view.LeaseEnd = 0
+	s.want(ErrLapsed, "phone", s.udp("phone", 1, "gateway", 2))
+	s.change(roster.Change{AddVouchers: []wire.Key{s.key("spare")}})
+	s.want("", "phone", s.udp("phone", 1, "gateway", 2))
+	s.want("", "gateway", s.udp("gateway", 2, "phone", 1))
+	s.want(ErrLapsed, "phone", s.udp("phone", 1, "laptop", 2))
+}

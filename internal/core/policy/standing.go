@@ -116,8 +116,11 @@ func (l leaders) neighbour(v *view.View, now clock.Time, e End) (*roster.Member,
 }
 
 // lapseAllows reports whether a packet may pass with no lease: only between
-// this device itself and a neighbour itself, so that nothing is forwarded.
+// this device itself and a neighbour itself, so that nothing is forwarded. A pair of two vouchers counts as one for its phones.
 func (l leaders) lapseAllows(v *view.View, now clock.Time, a, b End) bool {
+	if withinVouchingPair(v, a, b) || withinVouchingPair(v, b, a) {
+		return outlastsLease(v, now, a.Member, b.Member)
+	}
 	if b.Member.Key == v.Self {
 		a, b = b, a
 	}
@@ -125,4 +128,14 @@ func (l leaders) lapseAllows(v *view.View, now clock.Time, a, b End) bool {
 		return false
 	}
 	return outlastsLease(v, now, a.Member, b.Member)
+}
+
+// withinVouchingPair reports whether this device and its partner are both vouchers, and the ends are a phone of theirs and one of the two.
+func withinVouchingPair(v *view.View, phone, daemon End) bool {
+	standby, paired := v.Roster.Standby(phone.Member.Via)
+	if !paired || daemon.Routed() {
+		return false
+	}
+	inPair := func(key wire.Key) bool { return key == standby.Key || key == phone.Member.Via }
+	return inPair(v.Self) && inPair(daemon.Member.Key) && v.IsVoucher(standby.Key) && v.IsVoucher(phone.Member.Via)
 }

@@ -72,6 +72,7 @@ func (d *Daemon) openNetwork() error {
 	cfg := d.cfg.Tunnel
 	cfg.Dir, cfg.Restored = d.cfg.Dir, d.View().Restored
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.gateView, d.cfg.Clock, d.cfg.Logger
+	cfg.Advertised = len(d.endpoints()) > 0
 	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
 		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
 	}

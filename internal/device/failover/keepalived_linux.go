@@ -62,6 +62,10 @@ func start(program string, addresses []api.SharedAddress, log io.Writer) (vrrp, 
 	k := &keepalived{dir: dir, addresses: addresses, announcing: rate.Sometimes{Interval: 500 * time.Millisecond}, ears: map[string]*ear{}, end: end, ended: make(chan struct{})}
 	cmd := exec.CommandContext(ctx, program, "--dont-fork", "--dont-respawn", "--vrrp", "--log-console", "--no-syslog",
 		"--use-file", k.file("conf"), "--pid", k.file("pid"), "--vrrp_pid", k.file("vrrp-pid"))
+	// From 2.3.2 it ends unless it can write BFD's file in /run. A build without BFD refuses the flag.
+	if exec.CommandContext(ctx, program, "--no_bfd", "--version").Run() == nil {
+		cmd.Args = append(cmd.Args, "--no_bfd")
+	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 3*time.Second
 	err = errors.Join(k.write("priority", tracked(0)), k.write("conf", []byte(configuration(addresses, k.file("priority")))))

@@ -29,7 +29,8 @@ func (t *Tunnel) openHost() (err error) {
 	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
 		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
+		Astray: func() bool { return t.seat.Astray() },
+		View:   t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host
@@ -40,7 +41,7 @@ func (t *Tunnel) openHost() (err error) {
 func (t *Tunnel) keepFence() {
 	keeper := fence.Keeper{
 		Dir: t.cfg.Dir, Saved: t.saved, View: t.cfg.View, Layout: t.filter.Layout, Host: t.host, Ways: t.ways,
-		Phones: t.sessions.Endpoints, IsHome: t.vouchesFor, Prove: t.prove, Warn: t.warn,
+		Phones: t.sessions.Endpoints, Stamps: t.stamps.Ceiling, IsHome: t.vouchesFor, Prove: t.prove, Warn: t.warn,
 	}
 	keeper.Run(t.ctx, t.moved)
 }

@@ -129,8 +129,13 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 			}
 			continue
 		}
-		if verdict.Refusal != "" || verdict.To == nil {
+		if verdict.Refusal != "" {
 			t.refuseLocal(v, packet, verdict.Refusal)
+			continue
+		}
+		if verdict.To == nil {
+			verdict.Translate(packet)
+			t.deliver(buf)
 			continue
 		}
 		if verdict != last || ippacket.TOS(packet) != tos {

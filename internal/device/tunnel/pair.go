@@ -18,6 +18,8 @@ func (t *Tunnel) attachToPairs() {
 	send := func(to wire.Key, m envelope.Message) { t.cfg.Mux.Send(to, packet.Handshakes, m.Encode()) }
 	cfg := pair.Config{
 		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
+		ARP: pair.ARP{}, Forwards: func() bool { return t.host == nil || t.host.Forwards() }, Advertised: t.cfg.Advertised,
+		Strayed: t.strayed, Stamps: t.stamps,
 		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 	}
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
@@ -26,6 +28,13 @@ func (t *Tunnel) attachToPairs() {
 	t.seat, t.finder = pair.NewSeat(cfg), pair.NewFinder(t.filter, send)
 	t.running.Go(func() { t.seat.Run(t.ctx) })
 	t.running.Go(func() { t.finder.Run(t.ctx) })
+}
+
+// strayed has the guards follow the seat at once, even while a save of the fence hangs.
+func (t *Tunnel) strayed() {
+	if t.host != nil {
+		t.host.Refresh()
+	}
 }
 
 // isHome reports whether a link is the one that some served hosts are on.

@@ -19,7 +19,7 @@ func (t *Tunnel) attachToPhones() {
 	p.names = resolver.NewForPhones(t.ctx, t.filter, resolver.Gateway, func(phone wire.Key, buf []byte) { t.sessions.SendUnfiltered(phone, buf) })
 	p.visitorNames = resolver.NewForPhones(t.ctx, t.filter, resolver.Hub, func(phone wire.Key, buf []byte) { p.roaming.Answer(phone, buf[ippacket.Headroom:]) })
 	p.roaming = roam.New(roam.Config{
-		Filter: t.filter, Send: t.cfg.Mux.SendTunnel, Keys: t.sessions.GatewayKeys, HasPhones: t.hasPhones.Load, Sighted: t.sessions.Sighted,
+		Filter: t.filter, Send: t.cfg.Mux.SendTunnel, Keys: t.sessions.GatewayKeys, HasPhones: t.hasPhones.Load, Sighted: t.sessions.Sighted, Stamps: t.stamps,
 		Leads:    func() bool { return t.ctx.Err() == nil && !t.seat.Mute() },
 		InTunnel: func(index uint32) bool { return t.sessions.Find(index) != nil },
 		Query:    func(phone wire.Key, packet []byte) { p.visitorNames.Take(phone, packet) },

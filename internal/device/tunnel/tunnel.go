@@ -38,6 +38,7 @@ import (
 	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/device/tunnel/teardown"
 	"qmesh/internal/device/tunnel/userspace"
+	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
 )
 
@@ -63,6 +64,8 @@ type Config struct {
 	Key *ecdh.PrivateKey
 	// FormerKeys are those of the gateways that this one replaced. They serve only its phones.
 	FormerKeys []*ecdh.PrivateKey
+	// Advertised is true if the owner has given an address at which other sites reach this device.
+	Advertised bool
 	Mux        Mux
 	View       func() *view.View
 	Clock      clock.Clock
@@ -114,6 +117,7 @@ type Tunnel struct {
 	seat     *pair.Seat
 	finder   *pair.Finder
 	phones   phones
+	stamps   *wg.Stamps
 
 	stack Stack
 	user  *userspace.Stack // nil on TUN
@@ -178,6 +182,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
 	t.shaping = shaping{shaper.New[session.Staged](cfg.Uplink.Rate), make(chan struct{}, 1)}
+	t.stamps = wg.NewStamps(saved.Stamps, func() { wait.Signal(t.moved) })
 	t.sessions = t.newSessions()
 	if err := t.openStack(); err != nil {
 		t.cancel(nil)
@@ -213,6 +218,7 @@ func (t *Tunnel) newSessions() *session.Table {
 	return session.New(t.ctx, session.Config{
 		Filter: t.filter, Keys: append([]*ecdh.PrivateKey{t.cfg.Key}, t.cfg.FormerKeys...), Mux: leaderMux{t.cfg.Mux, t}, MTU: t.cfg.MTU,
 		Endpoints: t.saved.Phones, HasPhones: t.hasPhones.Load, WantSecret: t.cfg.WantSecret, Resubmit: t.resubmit, Dropped: t.counts.drop,
+		Stamps:      t.stamps,
 		Roamed:      func() { wait.Signal(t.moved) },
 		Established: func(peer wire.Key) { t.reaper.SessionEstablished(peer) },
 		Reject:      func(syn []byte, reason wire.Refusal) { t.refuseLocal(t.cfg.View(), syn, reason) },

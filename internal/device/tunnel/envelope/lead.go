@@ -13,11 +13,15 @@ type Claim struct {
 	// Leads is true if it has the pair's shared addresses, and For is the age of that claim, which may be negative.
 	Leads bool          `cbor:"1,keyasint,omitempty"`
 	For   time.Duration `cbor:"2,keyasint,omitempty"`
-	// Fit is true if it has a lease, and hears its LAN.
+	// Fit is true if it should lead. As a rule that takes a lease, and a LAN that it hears.
 	Fit bool `cbor:"3,keyasint,omitempty"`
 	// Used is true if members have been sending to it since it was last sure that its partner does not lead.
 	Used bool `cbor:"4,keyasint,omitempty"`
 }
+
+// NeedsLead is the Index of a lead reply from a hub that other sites may reach only while it has the shared address.
+// A reply to the partner also has the sender's wall clock as Stamp, and the ceiling of its wg.Stamps as Newest.
+const NeedsLead = 1
 
 // Limits on one handover, which then fits an envelope whichever of the three it holds.
 const (

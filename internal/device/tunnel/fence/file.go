@@ -33,6 +33,8 @@ type State struct {
 	Fence   netplan.Fence         `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
 	Phones  map[wire.Key]Endpoint `json:"phones,omitempty"`
+	// Stamps is the ceiling of the dates on calls to phones.
+	Stamps int64 `json:"stamps,omitempty"`
 }
 
 // An Endpoint is where a gateway can call one of its phones after a restart.

@@ -34,6 +34,7 @@ type Keeper struct {
 	Ways *guard.Ways
 	// Phones returns the endpoints to save, or nil.
 	Phones func(*roster.Roster) map[wire.Key]Endpoint
+	Stamps func() int64
 	// IsHome reports whether a link is the one that some served hosts are on.
 	IsHome func(link int, hosts netip.Prefix) bool
 	// Prove sends a member the answer to its question.
@@ -79,7 +80,7 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 }
 
 func (k *Keeper) save(l *policy.Layout) error {
-	next := State{Version: fenceVersion, Phones: k.Phones(l.Roster)}
+	next := State{Version: fenceVersion, Phones: k.Phones(l.Roster), Stamps: k.Stamps()}
 	if len(l.Memory.Subnets)+len(l.Memory.Used) > 0 {
 		next.Memory = l.Memory
 	}

@@ -66,6 +66,8 @@ type Config struct {
 	UntilAdmitted func(netplan.Fence) netplan.Fence
 	View          func() *view.View
 	Layout        func() *policy.Layout
+	// Astray is pair.Seat's.
+	Astray func() bool
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -139,6 +141,9 @@ func (g *Guards) IsHome(link int, hosts netip.Prefix) bool {
 	return g.inForce.Load().IsHome(link, hosts)
 }
 
+// Forwards reports whether the kernel passes packets on.
+func (*Guards) Forwards() bool { return forwards() }
+
 // Inspect warns of what the guards and the machine's firewall have been seen to drop. It first waits for
 // the machine to follow the layout and the settings, so that a program can connect as soon as a status has shown a change.
 func (g *Guards) Inspect() {
@@ -208,7 +213,8 @@ func (g *Guards) update() (pause time.Duration) {
 		Port: g.cfg.Port(), ProofPort: onlink.Port, Settings: settings, TrustsNamedLinks: !onLinux,
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
-	s.Proofs, s.Pending = prove(g.asker, s.Proofs, layout, g.cfg.View(), g.local)
+	s.Astray = g.cfg.Astray()
+	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	if hasFilter { // routes alone would open every port of the name server
 		s.Familiar = familiar(s.Learned, g.local)
 	}

@@ -102,7 +102,8 @@ func familiar(known netplan.Learned, n netplan.Neighbourhood) (found []netplan.N
 }
 
 // prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
-func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []netplan.Network) {
+func prove(asker *onlink.Asker, known netplan.Learned, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []netplan.Network) {
+	proofs := known.Proofs
 	self, admitted := v.Member(v.Self)
 	if !admitted {
 		asker.Test(nil)
@@ -117,7 +118,8 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 		}
 		rivals := netplan.Neighbourhood{Networks: attached}.Rivals(c.Hosts)
 		wanted := slices.ContainsFunc(proofs, backs) || len(rivals) > 0 && len(guesses) < maxGuesses
-		if !wanted || !vouches(c, witness.Key, l, v) {
+		served := l.Holds(c.End) && (!known.Astray || witness.Key == l.Self)
+		if !wanted || served || !vouches(c, witness.Key, l, v) {
 			continue
 		}
 		for _, p := range proofs {
@@ -151,5 +153,5 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 
 // vouches reports whether a claim's gateway or standby may say where its hosts are.
 func vouches(c policy.Claim, witness wire.Key, l *policy.Layout, v *view.View) bool {
-	return !c.Vacant && !l.Holds(c.End) && !v.IsBarred(witness) && !l.Shadowed(c)
+	return !c.Vacant && !v.IsBarred(witness) && !l.Shadowed(c)
 }

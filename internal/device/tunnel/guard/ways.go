@@ -111,9 +111,21 @@ func (w *Ways) IsHome(link int, hosts netip.Prefix) bool {
 	last := netplan.LastHost(hosts)
 	by, err := w.link(last)
 	if err == nil && by.Index == 0 && hosts.Contains(last.Prev()) { // this machine has that address
-		by, err = w.link(last.Prev())
+		last = last.Prev()
+		by, err = w.link(last)
+	}
+	if err == nil && by.Index == 0 { // no route names the link of its own address
+		return w.besideOwn(last, link)
 	}
 	return err == nil && by.Index == link
+}
+
+// besideOwn reports whether a link leads to the nearest host on either side of this machine's address. An uplink with the same numbers does not.
+func (w *Ways) besideOwn(own netip.Addr, link int) bool {
+	return slices.ContainsFunc([]netip.Addr{own.Next(), own.Prev(), own.Next().Next()}, func(host netip.Addr) bool {
+		by, err := w.link(host)
+		return err == nil && by.Index == link
+	})
 }
 
 // link returns no link for an address of this machine.

@@ -250,7 +250,7 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(from.host(r.Address), reply, published, to.notIn(fencedSet), jump(toGuestChain)))
 	}
 	if !r.Off {
-		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
+		rules = append(append(rules, r.fromGate()...), rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
 	rules = slices.Concat(rules, r.openings(to), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
 	if len(r.Neighbours) > 0 {
@@ -299,12 +299,12 @@ func (r ruleset) toServed() (rules []phrase) {
 // interface, so a removed device on the LAN could go round the gate (CVE-2019-14899). It also marks what
 // comes from a fenced address that no route of ours allows for, so that a firewall's reverse-path check passes it.
 func (r ruleset) arrive() []phrase {
-	rules := append(r.throughTunnel(from), rule(from.loopback(), accept))
+	rules := slices.Concat(r.markFromGate(), r.throughTunnel(from), []phrase{rule(from.loopback(), accept)})
 	if r.hasGuests() { // see natChains
 		rules = append(rules, rule(to.host(r.Address), from.notIn(fencedSet), jump(fromGuestChain)))
 	}
 	if !r.Off {
-		rules = append(rules, rule(to.host(r.Address), jump("unwelcome")))
+		rules = append(append(rules, r.toGate()...), rule(to.host(r.Address), jump("unwelcome")))
 	}
 	rules = append(rules, rule(from.notIn(fencedSet), accept))
 	for _, n := range r.Neighbours {

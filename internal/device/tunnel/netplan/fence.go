@@ -40,6 +40,8 @@ type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
 	// Places are the latest proofs that knew their router's MAC. They outlast a reboot and their gateway.
 	Places []Proof `json:"places,omitempty"`
+	// Astray is true while this member of a pair may be on another LAN with its subnets' numbers.
+	Astray bool `json:"astray,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

@@ -46,6 +46,8 @@ type Plan struct {
 	Reaches []Reach
 	// Exits are the routers to which this machine passes on nothing that is fenced, even by the link that it came by.
 	Exits []netip.Addr
+	// unproved would be the Reaches if the machine were not astray.
+	unproved []Reach
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -116,11 +118,15 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	if f.Empty() {
 		return Plan{}
 	}
+	var unproved Plan
+	if s.Astray {
+		unproved, f = serving(f.Served, n, s.Settings.Subnets), f.unserved()
+	}
 	fenced, ranges := f.enclose(n)
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
 		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
-		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
+		Served: f.Served, unproved: unproved.Reaches, Obstacles: unproved.Obstacles, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
 	switch {

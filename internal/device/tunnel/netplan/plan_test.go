@@ -166,3 +166,14 @@ func TestTheOwnerCanReleaseOnlyAFormerSubnet(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink(t *testing.T) {
+	f, n := plantest.Fence(2, 4), plantest.LAN("192.168.1.5/24", "192.168.1.1")
+	f.Served, f.Subnets = []netip.Prefix{n.Networks[0].Prefix}, nil
+	for _, astray := range []bool{false, true} {
+		p := netplan.New(f, n, netplan.Situation{Learned: netplan.Learned{Astray: astray}})
+		if plantest.Covers(p.Fenced, "192.168.1.50") != astray || !p.IsHome(n.Networks[0].Link.Index, f.Served[0]) {
+			t.Errorf("astray is %v: %+v", astray, p)
+		}
+	}
+}

@@ -22,6 +22,23 @@ type Reach struct {
 	Named string
 }
 
+// unserved returns the fence of a machine that may not be on its subnets' LAN. It reaches them as any other member does.
+func (f Fence) unserved() Fence {
+	f.Subnets = slices.Clip(f.Subnets)
+	for _, hosts := range f.Served {
+		f.Subnets = append(f.Subnets, Subnet{Hosts: hosts, Gateway: "the pair's leader"})
+	}
+	f.Served = nil
+	return f
+}
+
+// serving returns the Reaches and Obstacles that a machine would have if it served some subnets.
+func serving(served []netip.Prefix, n Neighbourhood, named []hostconf.Subnet) Plan {
+	p := Plan{Served: served}
+	p.serve(n, named)
+	return p
+}
+
 // serve works out which links lead to the served subnets: those that the owner has named, and those of networks and routes
 // that hold served hosts alone. A wider network may be an uplink that only happens to have their numbers. As in routing, the narrowest wins.
 func (p *Plan) serve(n Neighbourhood, named []hostconf.Subnet) {
@@ -98,7 +115,7 @@ func narrowestFirst(a, b netip.Prefix) int {
 
 // IsHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) IsHome(link int, hosts netip.Prefix) bool {
-	for _, r := range p.Reaches {
+	for _, r := range slices.Concat(p.Reaches, p.unproved) {
 		if !r.Hosts.Overlaps(hosts) || r.Hosts.IsSingleIP() && r.Hosts != hosts {
 			continue
 		}

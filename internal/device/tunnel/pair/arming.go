@@ -3,49 +3,39 @@ package pair
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
-	"os"
-	"path/filepath"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
-// A whereabouts says whether a member of a pair is on the pair's LAN. Another LAN with the same numbers has other machines.
-type whereabouts string
-
-const (
-	unpaired whereabouts = ""
-	home     whereabouts = "home\n"
-	away     whereabouts = "away\n"
-
-	whereaboutsFile = "pair"
-)
-
-// SaveHome records an operator's word that the machine with a state directory is on its pair's LAN. A daemon reads that when it starts.
-func SaveHome(dir string) error {
-	name := filepath.Join(dir, whereaboutsFile)
-	defer store.ShareOwner(dir, name)
-	return store.WriteFile(name, []byte(home))
-}
+// lookEvery is how often a member notes its landmarks, or asks for them.
+const lookEvery = time.Second
 
 // arming decides whether a member of a pair may carry anything, which it may only at home. The gateway that the pair began with
 // starts there. Any other member is away until the leader has proved that both are on one LAN, and a standby also needs the phones' keys.
-// The verdict outlasts a power cut and a promotion. It is tested again after each start and each loss of the link, since the machine may have been moved.
+//
+// The verdict outlasts a power cut and a promotion. But the machine may have been moved at any start, sleep or loss of a link.
+// It then carries nothing until the leader has proved its LAN again, or one of its landmarks has answered.
 type arming struct {
 	dir    string
 	phones Phones
 	asker  prover
-	// saving lets one save run at a time.
-	saving sync.Mutex
+	arp    Neighbourhood
+	saver  *store.Saver
 
-	mu    sync.Mutex
-	where whereabouts
-	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present link.
+	mu sync.Mutex
+	place
+	// links are those that the machine has had since it woke. recognised is true once they have shown themselves to be home's.
+	links      []Assigned
+	recognised bool
+	looked     time.Duration
+	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present links.
 	keyed, proved wire.Key
-	failure       error
 }
 
 // A prover is an *onlink.Asker.
@@ -54,68 +44,128 @@ type prover interface {
 	Heard(wire.Key, onlink.Answer)
 }
 
-func newArming(dir string, phones Phones) *arming {
-	a := &arming{dir: dir, phones: phones, asker: onlink.NewAsker(func() {})}
-	if saved, err := os.ReadFile(filepath.Join(dir, whereaboutsFile)); err == nil && dir != "" {
-		a.where = whereabouts(saved)
-	}
+func newArming(dir string, phones Phones, arp Neighbourhood) *arming {
+	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir)}
+	a.saver = store.NewSaver(a.save)
+	a.doubt(nil)
 	return a
 }
 
-// verdict also reports whether the present link has been proved.
+// verdict also reports whether the present links have been proved.
 func (a *arming) verdict() (where whereabouts, proved bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.where, a.proved != wire.Key{}
+	switch {
+	case a.where == unpaired, a.where == lone:
+		return unpaired, false
+	case a.where == home && a.recognised:
+		return home, a.proved != wire.Key{}
+	}
+	return away, false
 }
 
 func (a *arming) astray() bool {
 	where, _ := a.verdict()
-	return where != home && where != unpaired
+	return where == away
 }
 
-// leave is for a member that is in no pair.
-func (a *arming) leave() {
+// leave is for a member that shares no address. promoted says that it has subnets of its own, and was once a standby.
+func (a *arming) leave(promoted bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.asker.Test(nil)
 	a.proved = wire.Key{}
-	a.move(unpaired)
+	if promoted {
+		a.move(lone)
+	} else {
+		a.move(unpaired)
+	}
 }
 
 func (a *arming) move(to whereabouts) {
 	if a.where != to {
-		a.where = to
-		go a.save()
+		a.place = place{where: to}
+		a.saver.Save()
+	}
+	a.recognised = to == home
+}
+
+// doubt follows anything that may have been a move. A machine with no landmarks has only its saved verdict to go by.
+func (a *arming) doubt(links []Assigned) {
+	a.links, a.proved, a.looked = links, wire.Key{}, 0
+	a.recognised = len(a.landmarks) == 0 || a.landmarks.among(a.arp.Heard(0))
+}
+
+// check brings the verdict up to date. woke says that the daemon has started, or has stood still.
+func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case a.where == unpaired && m.founder, a.where == lone && m.self == m.gateway:
+		a.move(home)
+	case a.where == unpaired, a.where == lone:
+		a.move(away)
+	}
+	if woke || !slices.Equal(found.links, a.links) {
+		a.doubt(found.links)
+	}
+	a.recognised = a.recognised || a.landmarks.among(a.arp.Heard(0))
+	a.seekProof(m, found, partnerLeads)
+	if now-a.looked >= lookEvery || a.looked == 0 {
+		a.looked = now
+		a.lookAround(m)
 	}
 }
 
-// check asks for a proof while the partner leads, and so is on the LAN. Only then does silence count.
-func (a *arming) check(m members, found lan, partnerLeads bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.where == unpaired && m.founder {
-		a.move(home)
-	} else if a.where == unpaired {
-		a.move(away)
-	}
+// seekProof asks on each LAN while the partner leads, and so is there. Only then does silence count.
+func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
 	var guesses []onlink.Guess
-	if found.obstacle != "" {
-		a.proved = wire.Key{}
-	} else if m.partner != nil && partnerLeads && a.proved != m.partner.Key {
-		guesses = append(guesses, guess(m, found.berths[0]))
+	if found.obstacle == "" && m.partner != nil && partnerLeads && a.proved != m.partner.Key {
+		for _, b := range found.berths {
+			guesses = append(guesses, guess(m, b))
+		}
 	}
+	unproved := 0
 	for g, verdict := range a.asker.Test(guesses) {
 		switch verdict {
 		case onlink.Proved:
 			a.proved = g.Gateway
 		case onlink.Unproved:
-			a.move(away)
+			unproved++
 		case onlink.Pending:
 		}
 	}
-	if keyed := m.self == m.gateway || a.keyed == m.gateway.Key; keyed && m.partner != nil && a.proved == m.partner.Key {
+	keyed := a.where == home || m.self == m.gateway || a.keyed == m.gateway.Key
+	switch {
+	case unproved == len(m.gateway.Shared): // with fewer, the partner may be on just the LANs that this machine has lost
+		a.move(away)
+	case keyed && m.partner != nil && a.proved == m.partner.Key:
 		a.move(home)
+	}
+}
+
+// lookAround learns the landmarks at home, and otherwise asks for them.
+func (a *arming) lookAround(m members) {
+	for _, link := range a.links {
+		if a.where == home && a.recognised {
+			a.learn(a.arp.Heard(link.Index), m)
+			continue
+		}
+		for host := range a.landmarks {
+			if link.Contains(host) {
+				a.arp.Ask(link, host)
+			}
+		}
+	}
+}
+
+func (a *arming) learn(heard Landmarks, m members) {
+	for _, shared := range m.gateway.Shared {
+		delete(heard, shared)
+	}
+	if next := a.landmarks.with(heard); !maps.Equal(next, a.landmarks) {
+		a.landmarks = next
+		a.saver.Save()
 	}
 }
 
@@ -164,35 +214,20 @@ func (a *arming) takeKeys(sealed []byte, m members) {
 	if err == nil && a.keyed != m.gateway.Key {
 		a.keyed = m.gateway.Key
 		a.phones.AddGatewayKeys(keys)
-		go a.save()
+		a.saver.Save()
 	}
 }
 
-// save writes what holds when its turn comes. Nothing waits for it, since the disk may hang.
-func (a *arming) save() {
+// save writes what holds when its turn comes.
+func (a *arming) save() error {
 	if a.dir == "" {
-		return
+		return nil
 	}
-	a.saving.Lock()
-	defer a.saving.Unlock()
 	a.mu.Lock()
-	where := a.where
+	p := a.place
 	a.mu.Unlock()
-	former := a.phones.GatewayKeys()[1:]
-	saved, err := store.LoadFormerKeys(a.dir)
-	if len(saved) < len(former) {
-		err = store.SaveFormerKeys(a.dir, former)
+	if err := saveKeys(a.dir, a.phones.GatewayKeys()[1:]); err != nil {
+		return err
 	}
-	if err == nil {
-		err = store.WriteFile(filepath.Join(a.dir, whereaboutsFile), []byte(where))
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.failure = err
-}
-
-func (a *arming) unsaved() error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.failure
+	return p.save(a.dir)
 }

@@ -1,9 +1,13 @@
 package pair
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+
+	"qmesh/internal/core/roster"
 )
 
 // An Assigned is an address of this machine's, with its mask, on a link that is running.
@@ -37,34 +41,48 @@ type Berth struct {
 	Own Assigned
 }
 
-// A lan is how this machine stands towards the shared addresses.
+// A lan is how this machine stands towards the pair's LANs.
 type lan struct {
+	// links are its addresses on them, whether or not the pair shares one there.
+	links []Assigned
+	// berths are for the shared addresses whose LANs it is on, and holds is true if it has those addresses.
 	berths []Berth
-	// holds is true if the machine has them all.
-	holds bool
-	// obstacle says why it cannot take and release them, or is empty.
-	obstacle string
+	holds  bool
+	// lacking says which LAN it is not on, and obstacle why it can take no address at all. Each may be empty.
+	lacking, obstacle string
+	// public is true if it has an address that the internet routes.
+	public bool
 }
 
 // survey takes only a link that is known to lead to the subnet, since an uplink may have the same numbers.
-func survey(shared []netip.Addr, assigned []Assigned, isHome func(link int, hosts netip.Prefix) bool) lan {
-	found := lan{holds: len(shared) > 0}
-	for _, address := range shared {
-		berth, held, owned := Berth{Shared: address}, false, false
-		for _, a := range assigned {
-			switch {
-			case a.Addr() == address:
-				held, owned = true, owned || !a.IsSingleIP()
-			case !berth.Own.IsValid() && a.Contains(address) && isHome(a.Index, single(address)):
-				berth.Own = a
-			}
+func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, hosts netip.Prefix) bool) (found lan) {
+	for _, a := range assigned {
+		leadsTo := func(host netip.Addr) bool {
+			return a.Contains(host) && gateway.Routing(host) && isHome(a.Index, single(host))
 		}
-		if owned {
-			found.obstacle = fmt.Sprintf("the shared address %s is this machine's own: give the machine another address on that LAN, and keep %[1]s out of DHCP", address)
-		} else if !berth.Own.IsValid() {
-			found.obstacle = fmt.Sprintf("this machine is not on the LAN of the shared address %s: plug it in there, with an address of its own", address)
+		shared := slices.Contains(gateway.Shared, a.Addr())
+		found.holds = found.holds || shared
+		found.public = found.public || !shared && a.Addr().Is4() && a.Addr().IsGlobalUnicast() && !a.Addr().IsPrivate()
+		if a.IsSingleIP() {
+			continue
 		}
-		found.berths, found.holds = append(found.berths, berth), found.holds && held
+		if leadsTo(a.Addr()) || slices.ContainsFunc(gateway.Shared, leadsTo) {
+			found.links = append(found.links, a)
+		}
+		if shared {
+			found.obstacle = fmt.Sprintf("the shared address %s is this machine's own: give the machine another address on that LAN, and keep %[1]s out of DHCP", a.Addr())
+		}
+	}
+	for _, address := range gateway.Shared {
+		i := slices.IndexFunc(found.links, func(a Assigned) bool { return a.Contains(address) && isHome(a.Index, single(address)) })
+		if i >= 0 {
+			found.berths = append(found.berths, Berth{address, found.links[i]})
+		} else {
+			found.lacking = fmt.Sprintf("this machine is not on the LAN of the shared address %s: plug it in there, with an address of its own", address)
+		}
+	}
+	if len(found.berths) == 0 {
+		found.obstacle = cmp.Or(found.obstacle, found.lacking)
 	}
 	return found
 }

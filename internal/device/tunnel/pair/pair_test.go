@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -20,6 +21,7 @@ import (
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/onlink"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 var shared, scanner = netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.50")
@@ -53,6 +55,10 @@ type node struct {
 	// unopposed counts the ticks for which it has heard no better holder.
 	unopposed int
 	last      envelope.Message
+	// dir is its state directory, if it has one.
+	dir string
+	// second is true while it is on the pair's second LAN.
+	second, advertised, noForwarding bool
 }
 
 func (w *world) Now() clock.Time                       { return clock.Time{Boot: w.now} }
@@ -61,6 +67,10 @@ func (n *node) GatewayKeys() []*ecdh.PrivateKey        { return n.keys }
 func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, keys...) }
 func (*node) PhonesHeard() []envelope.Phone            { return nil }
 func (*node) ForgetPhones()                            {}
+
+// Heard has the same address answer on every LAN, from another machine.
+func (n *node) Heard(int) Landmarks    { return Landmarks{scanner: fmt.Sprint(n.elsewhere)} }
+func (*node) Ask(Assigned, netip.Addr) {}
 
 func (n *node) orders(isolated, deaf bool) Orders {
 	o, _ := n.seat.Orders(isolated, deaf)
@@ -133,6 +143,9 @@ func (w *world) boot(n *node) {
 	}
 	assigned := func() []Assigned {
 		all := []Assigned{{Prefix: netip.MustParsePrefix("192.0.2.3/24")}}
+		if n.second {
+			all = append(all, Assigned{Prefix: netip.MustParsePrefix("198.51.100.3/24"), Index: 2})
+		}
 		if n.holds {
 			all = append(all, Assigned{Prefix: single(shared)})
 		}
@@ -141,6 +154,7 @@ func (w *world) boot(n *node) {
 	n.filter = &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return &n.view }, Clock: w}
 	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
 		Filter: n.filter, Send: send, Phones: n, Received: func() uint64 { return n.received },
+		Dir: n.dir, ARP: n, Forwards: func() bool { return !n.noForwarding }, Advertised: n.advertised, Strayed: func() {}, Stamps: wg.NewStamps(0, func() {}),
 		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.seat.arming.asker = w

@@ -24,7 +24,7 @@ type standing struct {
 	own, partner envelope.Claim
 }
 
-// The priorities. The holder of the addresses outranks an equal, so they move only to a member in better shape, and never back by themselves.
+// The priorities. The holder of the addresses outranks an equal, so they move only to a member in better shape.
 const (
 	abstain = 0
 	// orphaned is for a machine whose daemon does not answer. It keeps the addresses if no other wants them, since it may also be the LAN's router.

@@ -25,7 +25,11 @@ func (s *Seat) Orders(isolated, deaf bool) (_ Orders, known bool) {
 	now := s.cfg.Clock.Now().Boot
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.polled, s.deaf = now, deaf; s.self == nil || s.lan.obstacle != "" {
+	if now-s.polled >= restartAfter {
+		s.polledSince = now
+	}
+	s.polled, s.deaf = now, deaf
+	if s.self == nil || s.lan.obstacle != "" {
 		return Orders{}, now-s.born >= listenFor
 	}
 	standing := s.standing
@@ -37,6 +41,14 @@ func (s *Seat) Orders(isolated, deaf bool) (_ Orders, known bool) {
 }
 
 func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-s.polled < listenFor }
+
+// The service starts package failover again after restartAfter. One whose keepalived cannot start ends within steadyAfter.
+const restartAfter, steadyAfter = time.Second, 500 * time.Millisecond
+
+// steady reports whether package failover has lasted long enough to show that keepalived runs.
+func (s *Seat) steady(now time.Duration) bool {
+	return s.supervised(now) && s.polled-s.polledSince >= steadyAfter
+}
 
 // A Report says how this device's pair stands. It is zero if the device has no shared addresses.
 type Report struct {
@@ -76,25 +88,30 @@ func (s *Seat) Report() (r Report) {
 	} else {
 		r.Ready = s.standing.able && s.standing.own.Leads != s.standing.partner.Leads && !s.standing.alone
 	}
-	if err := s.arming.unsaved(); err != nil {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("a restart would lose what this machine knows of its pair, since that cannot be saved: %v", err))
-	}
 	return r
 }
 
 // trouble gives the first thing that an operator has to mend.
 func (s *Seat) trouble(now time.Duration) string {
-	switch {
+	switch unsaved := s.arming.saver.Err(); {
 	case !s.supervised(now):
 		return "nothing moves the shared address on this machine: install keepalived, and run 'sudo systemctl enable --now qmesh-failover' or 'sudo qmesh failover'"
 	case s.lan.obstacle != "":
 		return s.lan.obstacle
+	case !s.steady(now):
+		return "the failover service has only just started: if this lasts, keepalived keeps failing, and 'journalctl -u qmesh-failover' says why"
+	case s.lan.lacking != "":
+		return s.lan.lacking
 	case s.Astray() && s.partner != nil && s.standing.partner.Leads && s.told.Ready:
 		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
-	case s.Astray() && !s.standing.partnerHeard:
+	case s.Astray() && !s.standing.partner.Leads && (!s.standing.partnerHeard || !s.told.Ready):
 		return "no partner has proved that this machine is on the clinic's LAN, so it carries nothing: if you know that it is there, run 'sudo qmesh failover --here' and restart the daemon"
 	case s.deaf:
 		return "nothing comes from the LAN: check this machine's cable and its switch"
+	case !s.forwards:
+		return "this machine does not forward packets: put net.ipv4.ip_forward=1 in /etc/sysctl.d/qmesh.conf, and run 'sudo sysctl --system'"
+	case unsaved != nil:
+		return fmt.Sprintf("a restart would lose what this machine knows of its pair, which cannot be saved: %v", unsaved)
 	case s.partner == nil:
 		return ""
 	case !s.standing.partnerHeard:

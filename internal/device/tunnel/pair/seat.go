@@ -9,12 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 // listenFor is how long a member that starts, or has stood still, waits to hear whether its partner leads.
@@ -42,6 +45,14 @@ type Config struct {
 	// Assignments is as a rule the function of that name, and IsHome reports whether a link is the one that some served hosts are on.
 	Assignments func() []Assigned
 	IsHome      func(link int, hosts netip.Prefix) bool
+	ARP         Neighbourhood
+	// Forwards reports whether this machine would pass packets on to a subnet.
+	Forwards func() bool
+	// Advertised is true if the owner has given an address at which other sites reach this device.
+	Advertised bool
+	// Strayed follows each change of Seat.Astray.
+	Strayed func()
+	Stamps  *wg.Stamps
 	// AnswerFrom has what is sent to a phone leave from a shared address, on a link.
 	AnswerFrom func(source netip.Addr, link int, phone netip.AddrPort)
 	Logger     *slog.Logger
@@ -65,12 +76,15 @@ type Seat struct {
 	said     word
 	tenure   tenure
 	// told is the rest of the partner's last reply.
-	told   envelope.Handover
-	mirror mirror
+	told envelope.Handover
+	// partnerNeedsLead is also from that reply.
+	partnerNeedsLead bool
+	mirror           mirror
 	// deaf is what package failover last said.
-	deaf bool
-	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders.
-	ticked, woke, doubted, asked, polled time.Duration
+	deaf, forwards bool
+	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders,
+	// and polledSince when it began to. unready is when this member last led, or could not have.
+	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
 }
 
 // members are the devices of a pair, as one of them sees it.
@@ -83,10 +97,19 @@ type members struct {
 
 // NewSeat returns a Seat that does nothing before Run.
 func NewSeat(cfg Config) *Seat {
-	s := &Seat{cfg: cfg, nonce: newNonce(), born: cfg.Clock.Now().Boot, changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones)}
+	s := &Seat{cfg: cfg, nonce: newNonce(), born: cfg.Clock.Now().Boot, changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones, cfg.ARP)}
 	s.mirror.heard = map[netip.Addr]envelope.Phone{}
 	cfg.Gate.SetAstray(s.Astray())
 	return s
+}
+
+// publishAstray tells the gate and the guards, and returns what it has told them.
+func (s *Seat) publishAstray() bool {
+	astray := s.Astray()
+	if s.cfg.Gate.SetAstray(astray) {
+		s.cfg.Strayed()
+	}
+	return astray
 }
 
 // Astray reports whether this device may be on another LAN than its pair's, so that it must not treat any link as its subnets'.
@@ -117,6 +140,7 @@ func (s *Seat) ViewChanged() { wait.Signal(s.changed) }
 
 // Run works until ctx ends.
 func (s *Seat) Run(ctx context.Context) {
+	defer s.arming.saver.Close()
 	defer s.arming.asker.Test(nil)
 	for {
 		var next <-chan time.Time
@@ -140,42 +164,61 @@ func (s *Seat) findMembers() (m members, shutOut bool) {
 	}
 	m.self, m.gateway = self, v.Roster.Principal(self)
 	m.founder = m.self == m.gateway && !v.Roster.Promoted(v.Self)
-	if partner, ok := v.Roster.Partner(v.Self); ok && policy.Standing(v, now, partner) == "" {
+	if partner, ok := v.Roster.Partner(v.Self); ok && !surelyShutOut(v, now, partner) {
 		m.partner = partner
 	}
 	return m, policy.Standing(v, now, self) != ""
 }
 
+// surelyShutOut is false of a member whose expiry this device has no date to judge. That member knows best itself.
+func surelyShutOut(v *view.View, now clock.Time, m *roster.Member) bool {
+	refusal := policy.Standing(v, now, m)
+	_, dated := v.Date(now)
+	return refusal != "" && (refusal != policy.ErrExpired || dated)
+}
+
+// stayIdle leaves nothing of a pair that has ended. With no address to share, a gateway carries its own subnets.
+func (s *Seat) stayIdle() {
+	s.mu.Lock()
+	s.members, s.lan, s.standing, s.tenure = members{}, lan{}, standing{}, tenure{}
+	s.muteAt.Store(0)
+	s.mu.Unlock()
+	s.unsure.Store(false)
+	v := s.cfg.View()
+	if self, ok := v.Member(v.Self); ok {
+		gateway := v.Roster.Principal(self).Key
+		s.cfg.Gate.SetLeader(gateway, gateway)
+		if v.Leased(s.cfg.Clock.Now()) { // and not just behind with the log
+			s.arming.leave(len(self.Routes) > 0 && v.Roster.Promoted(v.Self))
+		}
+	}
+	s.publishAstray()
+}
+
 // tick looks at the log and the machine, and reports whether this device has a part to play.
 func (s *Seat) tick() (seated bool) {
 	m, shutOut := s.findMembers()
-	var found lan
-	if m.self != nil {
-		found = survey(m.gateway.Shared, s.cfg.Assignments(), s.cfg.IsHome)
-	}
-	now := s.cfg.Clock.Now()
-	s.mu.Lock()
-	if s.members, s.lan = m, found; m.self == nil {
-		s.standing = standing{}
-		s.muteAt.Store(0)
-		s.mu.Unlock()
-		if v := s.cfg.View(); v.Known(v.Self) && v.Leased(now) { // and not just behind with the log
-			s.arming.leave()
-		}
-		s.unsure.Store(false)
-		s.cfg.Gate.SetAstray(s.Astray())
+	if m.self == nil {
+		s.stayIdle()
 		return false
 	}
-	if s.ticked == 0 || now.Boot-s.ticked >= silentAfter { // the partner may have taken over meanwhile
+	found, forwards := survey(m.gateway, s.cfg.Assignments(), s.cfg.IsHome), s.cfg.Forwards()
+	v, now := s.cfg.View(), s.cfg.Clock.Now()
+	s.mu.Lock()
+	s.members, s.lan, s.forwards = m, found, forwards
+	woke := s.ticked == 0 || now.Boot-s.ticked >= silentAfter
+	if woke { // the partner may have taken over meanwhile
 		s.woke = now.Boot
 	}
 	s.ticked = now.Boot
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
 	was := s.standing
-	s.arming.check(m, found, s.said.claim(now.Boot).Leads && !was.carries())
-	astray := s.Astray()
-	s.cfg.Gate.SetAstray(astray)
-	own := envelope.Claim{Leads: found.holds && !shutOut && !astray, For: now.Boot - s.tenure.since, Fit: s.cfg.View().Leased(now) && !s.deaf, Used: s.tenure.used(now.Boot)}
+	s.arming.check(m, found, s.said.claim(now.Boot).Leads && !was.carries(), woke, now.Boot)
+	astray := s.publishAstray()
+	if woke || found.holds || !v.Leased(now) || !s.ready(now.Boot) {
+		s.unready = now.Boot
+	}
+	own := envelope.Claim{Leads: found.holds && !shutOut && !astray, For: now.Boot - s.tenure.since, Fit: s.fit(v, now), Used: s.tenure.used(now.Boot)}
 	s.standing = standing{
 		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
 		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
@@ -196,6 +239,45 @@ func (s *Seat) tick() (seated bool) {
 		effect()
 	}
 	return true
+}
+
+// fit reports whether this member should lead. One that is not yields to a partner that is, so a fault that both have moves nothing.
+func (s *Seat) fit(v *view.View, now clock.Time) bool {
+	partner := s.said.claim(now.Boot)
+	switch {
+	case s.deaf:
+		return false
+	case !v.Leased(now):
+		return s.said.fresh(now.Boot) && !partner.Fit && s.soleVoucher(v) && v.Settled(now)
+	case partner.Fit && s.told.Ready:
+		return s.whole() && !s.partnerNeedsLead
+	}
+	return true
+}
+
+// soleVoucher reports whether this member is the only one of the pair that phones may reach in a lapse.
+func (s *Seat) soleVoucher(v *view.View) bool {
+	return s.partner != nil && v.IsVoucher(s.self.Key) && !v.IsVoucher(s.partner.Key)
+}
+
+// whole reports whether this machine could carry every LAN.
+func (s *Seat) whole() bool { return s.lan.lacking == "" && s.forwards }
+
+// ready reports whether this member would carry everything if it led, even after a restart.
+func (s *Seat) ready(now time.Duration) bool {
+	return s.canMove(now) && s.whole() && s.arming.saver.Err() == nil
+}
+
+// canMove reports whether this machine can take the addresses, and let go of them.
+func (s *Seat) canMove(now time.Duration) bool { return s.standing.able && s.steady(now) && !s.deaf }
+
+// reclaimAfter is how long a hub must have been ready before it takes the lead back.
+const reclaimAfter = 10 * time.Second
+
+// needsLead reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
+func (s *Seat) needsLead(now time.Duration) bool {
+	forwarded := s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
+	return forwarded && !s.standing.standby && now-s.unready >= reclaimAfter
 }
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
@@ -267,22 +349,25 @@ func (s *Seat) Query(from wire.Key, query envelope.Message) {
 	reply.Claim.Leads = reply.Claim.Leads && s.standing.carries() && now-s.ticked < silentAfter
 	if s.isPartner(from) {
 		reply.Handover = s.handOver(query, now)
+		reply.Newest, reply.Stamp = uint64(s.cfg.Stamps.Ceiling()), time.Now().UnixNano()
+		if s.needsLead(now) {
+			reply.Index = envelope.NeedsLead
+		}
 	}
 	s.mu.Unlock()
 	s.cfg.Send(from, reply)
 }
 
 func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
-	ready := s.standing.able && s.supervised(now) && !s.deaf
 	settled := s.standing.own.Leads || s.standing.partner.Leads
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
-	case query.Handover.WantsKeys && !s.standing.standby && ready && settled:
+	case query.Handover.WantsKeys && !s.standing.standby && s.canMove(now) && settled:
 		h.Keys = sealKeys(s.cfg.Phones.GatewayKeys(), s.members)
 	default:
 		h = s.mirror.next(s.cfg, query, now)
 	}
-	h.Ready, h.Port = ready, s.cfg.Port
+	h.Ready, h.Port = s.ready(now), s.cfg.Port
 	return h
 }
 
@@ -301,7 +386,11 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 	if h.Batch != s.told.Batch {
 		s.mirror.take(s.cfg, h)
 	}
-	s.told = h
+	s.told, s.partnerNeedsLead = h, reply.Index == envelope.NeedsLead
+	s.cfg.Stamps.Raise(int64(reply.Newest))
+	if reply.Claim.Leads { // it may call a phone, and die before it has said so
+		s.cfg.Stamps.Pass(time.Unix(0, reply.Stamp).Add(silentAfter))
+	}
 	var query envelope.Message
 	more := h.Batch != 0 && (len(h.Notes) == envelope.MaxHandedNotes || len(h.Phones) > 0)
 	if more {

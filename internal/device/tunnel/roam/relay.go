@@ -52,13 +52,13 @@ func (s *Server) SendTunnel(to packet.Remote, tos packet.TOS, messages ...[]byte
 	s.cfg.Send(to, tos, messages...)
 }
 
-// carriers returns a phone's gateway and its standby, if they are members.
+// carriers returns a phone's gateway and its standby, if they are other members.
 func carriers(v *view.View, phone *roster.Member) []wire.Key {
 	keys := []wire.Key{phone.Via}
 	if standby, ok := v.Roster.Standby(phone.Via); ok {
 		keys = append(keys, standby.Key)
 	}
-	return lists.Filter(keys, v.Known)
+	return lists.Filter(keys, func(key wire.Key) bool { return v.Known(key) && key != v.Self })
 }
 
 func (s *Server) relayedFrom(at netip.AddrPort) *visit {

@@ -62,6 +62,7 @@ type Config struct {
 	// Keys returns those that phones may know this device by. The list only grows.
 	Keys      func() []*ecdh.PrivateKey
 	HasPhones func() bool
+	Stamps    *wg.Stamps
 	// Leads is false while this device's phones are its partner's to carry.
 	Leads func() bool
 	// InTunnel reports whether an index is that of a tunnel's session.
@@ -169,6 +170,7 @@ func (s *Server) concerns(run packet.Run) bool {
 }
 
 // welcome finds a phone that may visit: at a gateway its own, and at a voucher any.
+// own is true if this device carries the phone now. A voucher that stands aside relays its pair's phones as it does others.
 func (s *Server) welcome(v *view.View, key wire.Key) (m *roster.Member, own, ok bool) {
 	self, admitted := v.Member(v.Self)
 	m, known := v.Member(key)
@@ -176,5 +178,8 @@ func (s *Server) welcome(v *view.View, key wire.Key) (m *roster.Member, own, ok 
 		return nil, false, false
 	}
 	own = m.Via == v.Roster.Principal(self).Key
-	return m, own, own || v.IsVoucher(v.Self)
+	if v.IsVoucher(v.Self) {
+		return m, own && s.cfg.Leads(), true
+	}
+	return m, own, own
 }

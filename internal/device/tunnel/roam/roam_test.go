@@ -55,7 +55,7 @@ func (h *hub) restart() {
 	h.Server = New(Config{
 		Filter:    &filter.Filter{View: func() *view.View { return h.view }, Clock: clock.System{}},
 		Keys:      func() []*ecdh.PrivateKey { return []*ecdh.PrivateKey{chaintest.TunnelKey(1, "hub")} },
-		HasPhones: func() bool { return false }, InTunnel: func(uint32) bool { return false },
+		HasPhones: func() bool { return false }, Stamps: wg.NewStamps(0, func() {}), InTunnel: func(uint32) bool { return false },
 		Send: func(to packet.Remote, _ packet.TOS, packets ...[]byte) {
 			h.sent = append(h.sent, packet.Run{Data: bytes.Clone(packets[0]), From: to})
 		},
@@ -196,5 +196,26 @@ func TestNoiseDrawsNothing(t *testing.T) {
 			h.draws("noise", victim, noise)
 			h.draws("a member's noise", key(h.other), noise)
 		}
+	})
+}
+
+func TestAHubThatStandsAsideRelaysItsPairsPhones(t *testing.T) {
+	withHub(t, func(h *hub) {
+		routes := []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
+		pairing := &roster.Pairing{Gateway: h.gateway.Key, Shared: []netip.Addr{netip.MustParseAddr("192.168.1.2")}}
+		for _, c := range []roster.Change{
+			{Format: 4},
+			{Edit: []roster.MemberEdit{{Key: h.gateway.Key, AddRoutes: routes}, {Key: h.self.Key, Join: []string{"east"}, Leave: []string{"hq"}}}},
+			{Edit: []roster.MemberEdit{{Key: h.self.Key, AddRoutes: routes, Standby: pairing}}},
+		} {
+			h.view.Roster, _ = h.view.Roster.Apply(c)
+		}
+		if _, paired := h.view.Roster.Standby(h.gateway.Key); !paired {
+			t.Fatal("there is no pair")
+		}
+		h.cfg.Leads = func() bool { return false }
+		h.arrive()
+		h.draws("the phone's data", mobile, data, key(h.gateway))
+		h.draws("the leader's data", key(h.gateway), h.down(), mobile)
 	})
 }

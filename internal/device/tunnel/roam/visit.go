@@ -43,9 +43,9 @@ type visit struct {
 	visitor
 	jar wg.Jar
 	// sessions is newest first. The first has no keys while calling awaits its response.
-	sessions     []session
-	calling      *wg.Initiator
-	theirs, ours wg.Stamp
+	sessions []session
+	calling  *wg.Initiator
+	theirs   wg.Stamp
 	// current is the session on which the phone was last heard, at an address.
 	current session
 	at      netip.AddrPort
@@ -201,8 +201,7 @@ func (s *Server) call(p *peer, m *roster.Member) (initiation []byte) {
 		return nil
 	}
 	v := s.begin(p, m)
-	v.ours = wg.NextStamp(v.ours)
-	v.calling, initiation = p.Initiate(m.Tunnel, v.sessions[0].index, v.ours, false)
+	v.calling, initiation = p.Initiate(m.Tunnel, v.sessions[0].index, s.cfg.Stamps.Next(), false)
 	return v.jar.Sign(initiation)
 }
 
@@ -256,13 +255,14 @@ func (s *Server) sight(v *visit, on session, at netip.AddrPort) bool {
 	if !ok || !own && v.side == Inside {
 		return false
 	}
+	_, paired := s.cfg.View().Roster.Standby(m.Via)
 	s.mu.Lock()
 	if s.byAddr[v.at] == v {
 		delete(s.byAddr, v.at)
 	}
 	home := v.home && v.at == at && v.current == on
 	v.home, v.at, v.current, v.heard = home, at, on, s.now()
-	if !own {
+	if !own || paired && v.side == Outside { // the lead may move before the next keepalive
 		s.byAddr[at], s.outside[v.phone] = v, v
 	}
 	s.mu.Unlock()

@@ -26,6 +26,7 @@ const usualPriority = 30
 // wantedRules takes up three priorities, around middle. A packet that jumps to the last is routed as if qmesh were absent.
 //
 //	to ADDRESS, or to this machine's address on a LAN that clashes: lookup local
+//	from ADDRESS to a served subnet, once the gate has passed it: goto last
 //	from ADDRESS lookup fence, and then inside
 //	what the filter or the transport has marked, and DNS to the resolvers that are local: goto last
 //	what the filter has marked for the tunnel: lookup fence
@@ -51,6 +52,12 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	}
 	if !plan.Off {
 		local(plan.Address)
+		for _, served := range plan.Served {
+			l.add(func(r *netlink.Rule) {
+				r.Src, r.Dst = netipx.PrefixIPNet(netplan.Single(plan.Address)), netipx.PrefixIPNet(served)
+				r.Mark, r.Mask, r.Goto = linuxfw.RouteMark, new(uint32(linuxfw.MarkMask)), last
+			})
+		}
 		// The kernel notes a path's MTU on the route that it finds from ADDRESS, and a socket with no address must find the same one.
 		// It suppresses another program's default route. With 0 the kernel would take the fence's own rule for a copy of this one.
 		l.add(func(r *netlink.Rule) {

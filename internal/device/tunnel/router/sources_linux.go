@@ -15,26 +15,36 @@ import (
 // CheckSourcesByMark sets src_valid_mark on each uplink that clashes. Without it, rp_filter finds that the
 // way back to that LAN leads to the mesh, and drops what the LAN sends to a container or through this machine.
 func CheckSourcesByMark(plan netplan.Plan, tunnel int) (err error) {
-	const inetSettings, srcValidMark = 1, 24 // IFLA_INET_CONF, IPV4_DEVCONF_SRC_VMARK
 	links := fencedSourcesBy(plan)
-	if plan.Forwards && len(plan.Proved) > 0 { // and the way back from the tunnel then leads to that LAN
-		if link, err := net.InterfaceByIndex(tunnel); err == nil {
-			links = append(links, netplan.Link{Name: link.Name, Index: tunnel})
+	if found, missing := net.InterfaceByIndex(tunnel); missing == nil {
+		link := netplan.Link{Name: found.Name, Index: tunnel}
+		if plan.Forwards && len(plan.Proved) > 0 { // and the way back from the tunnel then leads to that LAN
+			links = append(links, link)
+		}
+		if len(plan.Served) > 0 { // the gate hands back what this machine sends to a served host
+			err = turnOn(link, "accept_local", acceptLocal)
 		}
 	}
 	for _, uplink := range links {
-		if isOn("conf/" + uplink.Name + "/src_valid_mark") { // setting it again would be announced as a change
-			continue
-		}
-		link, settings := nl.NewIfInfomsg(unix.AF_UNSPEC), nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
-		link.Index = int32(uplink.Index)
-		settings.AddRtAttr(unix.AF_INET, nil).AddRtAttr(inetSettings, nil).AddRtAttr(srcValidMark, nl.Uint32Attr(1))
-		request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK) // the service cannot write /proc/sys
-		request.AddData(link)
-		request.AddData(settings)
-		_, failed := request.Execute(unix.NETLINK_ROUTE, 0)
-		err = cmp.Or(err, failed)
+		err = cmp.Or(err, turnOn(uplink, "src_valid_mark", srcValidMark))
 	}
+	return err
+}
+
+// These are IFLA_INET_CONF, IPV4_DEVCONF_ACCEPT_LOCAL and IPV4_DEVCONF_SRC_VMARK.
+const inetSettings, acceptLocal, srcValidMark = 1, 23, 24
+
+func turnOn(on netplan.Link, name string, setting int) error {
+	if isOn("conf/" + on.Name + "/" + name) { // setting it again would be announced as a change
+		return nil
+	}
+	link, settings := nl.NewIfInfomsg(unix.AF_UNSPEC), nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
+	link.Index = int32(on.Index)
+	settings.AddRtAttr(unix.AF_INET, nil).AddRtAttr(inetSettings, nil).AddRtAttr(setting, nl.Uint32Attr(1))
+	request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK) // the service cannot write /proc/sys
+	request.AddData(link)
+	request.AddData(settings)
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
 	return err
 }
 

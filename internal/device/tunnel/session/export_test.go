@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 const (
@@ -46,3 +47,5 @@ func (t *Table) Usage() Usage {
 	}
 	return u
 }
+
+func (t *Table) Stamps() *wg.Stamps { return t.cfg.Stamps }

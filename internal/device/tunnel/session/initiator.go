@@ -90,6 +90,9 @@ func (p *Peer) initiate(now time.Duration, limit int32) {
 	}
 	a := &initiating{index: t.peers.newIndex(p), began: now}
 	p.initiating, p.stamp = a, wg.NextStamp(p.stamp)
+	if p.phone {
+		p.stamp = t.cfg.Stamps.Next()
+	}
 	var message []byte
 	a.Initiator, message = p.identity.Initiate(p.tunnel, a.index, p.stamp, wg.HardwareAES && !p.phone)
 	if p.jar.Sign(message); p.phone {

@@ -299,3 +299,11 @@ func FuzzReceive(f *testing.F) {
 		})
 	})
 }
+
+func TestAGatewayWhoseClockIsPutBackStillCallsItsPhonesAfterARestart(t *testing.T) {
+	restartBesideAnIdlePhone(t, func(s *Stock) {
+		s.Gateway.Sessions().Stamps().Pass(time.Now().Add(24 * time.Hour))
+		time.Sleep(10 * time.Minute)
+		s.SendDown(time.Second)
+	})
+}

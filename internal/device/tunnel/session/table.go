@@ -59,6 +59,7 @@ type Config struct {
 	// Endpoints is what Table.Endpoints returned in the last run. Roamed is called when that changes.
 	Endpoints map[wire.Key]fence.Endpoint
 	Roamed    func()
+	Stamps    *wg.Stamps
 	// HasPhones reports whether this device is any phone's gateway.
 	HasPhones func() bool
 	// WantSecret is told of a peer that holds a newer group secret.

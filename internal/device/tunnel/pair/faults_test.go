@@ -1,0 +1,224 @@
+package pair
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+var (
+	firstLAN, secondLAN = netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("198.51.100.0/24")
+	sharedOnSecond      = netip.MustParseAddr("198.51.100.2")
+)
+
+func (w *world) change(c roster.Change) {
+	w.t.Helper()
+	r, problems := w.far.view.Roster.Apply(c)
+	if problems != nil {
+		w.t.Fatal(problems)
+	}
+	for _, n := range w.nodes() {
+		n.view.Roster = r
+	}
+}
+
+func (w *world) edit(e roster.MemberEdit) { w.change(roster.Change{Edit: []roster.MemberEdit{e}}) }
+
+// drill leaves the standby leading.
+func (w *world) drill() {
+	w.t.Helper()
+	w.first.cut = true
+	w.run(3 * time.Second)
+	w.first.cut, w.first.holds, w.first.unopposed = false, false, 0
+	w.run(3 * time.Second)
+	w.leads(w.spare, 2)
+}
+
+// onDisk returns a world whose standby has been armed with a state directory.
+func onDisk(t *testing.T, dir string) *world {
+	w := unproved(t)
+	w.spare.dir, w.spare.elsewhere, w.spare.keys = dir, false, w.spare.keys[:1]
+	w.boot(w.spare)
+	t.Cleanup(func() { w.spare.seat.arming.saver.Close() })
+	w.run(10 * time.Second)
+	return w
+}
+
+func (w *world) powerCut() {
+	w.t.Helper()
+	if err := w.spare.seat.arming.saver.Flush(time.Minute); err != nil {
+		w.t.Fatal(err)
+	}
+	w.first.cut = true
+	w.boot(w.spare)
+	w.run(10 * time.Second)
+}
+
+func TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack(t *testing.T) {
+	w := onDisk(t, t.TempDir())
+	w.spare.elsewhere = true
+	w.powerCut()
+	w.refuses(w.spare)
+	w.spare.elsewhere = false
+	w.run(5 * time.Second)
+	w.leads(w.spare, 2)
+}
+
+func TestAStandbyIsReadyOnlyOnceItHasSavedItsProof(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "state")
+	w := onDisk(t, dir)
+	for w.spare.seat.arming.saver.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	w.run(time.Second)
+	if w.first.seat.Report().Ready || w.spare.seat.Report().Ready {
+		t.Error("the pair is called ready")
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	w.powerCut()
+	w.leads(w.spare, 2)
+}
+
+func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
+	w := newWorld(t)
+	w.first.second, w.spare.second = true, true
+	w.edit(roster.MemberEdit{Key: w.first.view.Self, AddRoutes: []netip.Prefix{secondLAN}})
+	w.edit(roster.MemberEdit{
+		Key: w.spare.view.Self, AddRoutes: []netip.Prefix{firstLAN, secondLAN},
+		Standby: &roster.Pairing{Gateway: w.first.view.Self, Shared: []netip.Addr{shared, sharedOnSecond}},
+	})
+	w.run(5 * time.Second)
+	w.first.second, w.spare.second = false, false
+	w.run(10 * time.Second)
+	w.leads(w.first, 1)
+	w.spare.second = true
+	w.run(5 * time.Second)
+	w.leads(w.spare, 2)
+}
+
+func TestAMachineThatCannotForwardIsNotReadyAndYields(t *testing.T) {
+	w := newWorld(t)
+	w.first.noForwarding = true
+	w.run(5 * time.Second)
+	w.leads(w.spare, 2)
+	if w.spare.seat.Report().Ready {
+		t.Error("the pair is called ready")
+	}
+}
+
+func TestAServiceThatKeepsRestartingIsNotReady(t *testing.T) {
+	w := newWorld(t)
+	for i := range 50 {
+		w.now += tickEvery
+		w.contend(w.first, w.spare)
+		w.spare.seat.tick()
+		if i%12 == 0 {
+			w.spare.orders(false, false)
+		}
+	}
+	if w.first.seat.Report().Ready || w.spare.seat.Report().Ready {
+		t.Error("the pair is called ready")
+	}
+}
+
+func TestAGatewayWithNoDateLeavesTheLeadWithAStandbyThatWillExpire(t *testing.T) {
+	w := newWorld(t)
+	w.drill()
+	w.edit(roster.MemberEdit{Key: w.spare.view.Self, Expires: 2e9})
+	w.spare.view.Origin, w.far.view.Origin, w.first.view.LeaseEnd = 1e12, 1e12, 0
+	w.boot(w.first)
+	w.run(20 * time.Second)
+	if w.first.holds || !w.spare.holds {
+		t.Error("it has taken the lead")
+	}
+}
+
+func TestAGatewayThatSharesNoAddressCarriesItsOwnSubnets(t *testing.T) {
+	w := newWorld(t)
+	w.drill()
+	w.edit(roster.MemberEdit{Key: w.first.view.Self, AddRoutes: []netip.Prefix{secondLAN}, DropRoutes: []netip.Prefix{firstLAN}})
+	w.run(time.Second)
+	for _, n := range []*node{w.first, w.spare} {
+		pass := n.filter.Pass()
+		if carrier, _ := pass.Carrier(sharedOnSecond); carrier.Key != w.first.view.Self {
+			t.Errorf("%s is taken to carry them", carrier.Name)
+		}
+	}
+}
+
+func TestAPromotedGatewayFoundsANewPairWhereItCarries(t *testing.T) {
+	w := newWorld(t)
+	w.change(roster.Change{Remove: []wire.Key{w.first.view.Self}})
+	w.first.cut, w.spare.second = true, true
+	w.edit(roster.MemberEdit{Key: w.spare.view.Self, AddRoutes: []netip.Prefix{secondLAN}, DropRoutes: []netip.Prefix{firstLAN}})
+	w.run(time.Second)
+	w.edit(roster.MemberEdit{
+		Key: w.far.view.Self, AddRoutes: []netip.Prefix{secondLAN},
+		Standby: &roster.Pairing{Gateway: w.spare.view.Self, Shared: []netip.Addr{sharedOnSecond}},
+	})
+	w.run(5 * time.Second)
+	far, _ := w.far.view.Member(w.far.view.Self)
+	pass := w.spare.filter.Pass()
+	if pass.Carries(far.Addr.As4(), sharedOnSecond.Next().As4()) == policy.ErrAstray || !w.spare.holds {
+		t.Error("it has stopped carrying its subnet")
+	}
+}
+
+func TestALapsedPairIsLedByItsVoucher(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.drill()
+	w.first.view.LeaseEnd, w.spare.view.LeaseEnd = 0, 0
+	w.run(20 * time.Second)
+	w.leads(w.first, 3)
+}
+
+func TestOnlyAHubBehindAForwardedPortTakesTheLeadBack(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.drill()
+	w.run(time.Minute)
+	w.leads(w.spare, 2)
+	w.first.advertised = true
+	w.boot(w.first)
+	w.run(reclaimAfter / 2)
+	w.leads(w.spare, 2)
+	w.run(reclaimAfter)
+	w.leads(w.first, 3)
+	w.run(time.Minute)
+	w.leads(w.first, 3)
+}
+
+func TestAStandbyDatesItsCallsAfterAFastGateways(t *testing.T) {
+	w := newWorld(t)
+	w.first.seat.cfg.Stamps.Pass(time.Now().Add(time.Hour))
+	called := w.first.seat.cfg.Stamps.Next()
+	w.run(time.Second)
+	if !w.spare.seat.cfg.Stamps.Next().After(called) {
+		t.Error("a phone would take its call for a replay")
+	}
+}
+
+func TestLandmarksAreBoundedAndNoneIsVirtual(t *testing.T) {
+	router := Landmarks{shared: "02:00:00:00:00:01"}
+	known := router.with(Landmarks{scanner: "00:00:5e:00:01:01"})
+	if len(known) != 1 {
+		t.Errorf("they are %v", known)
+	}
+	for host := secondLAN.Addr(); secondLAN.Contains(host); host = host.Next() {
+		known = known.with(Landmarks{shared: router[shared], host: host.String()})
+	}
+	if len(known) != maxLandmarks || !known.among(router) {
+		t.Errorf("after many visitors they are %v", known)
+	}
+}
+
+func vouch(n *node) roster.Change { return roster.Change{AddVouchers: []wire.Key{n.view.Self}} }
