@@ -88,6 +88,19 @@ That fault is proved and fixed. That it caused these pauses, or the 11.6 s, is o
 
 A leader was also removed and left plugged in, three times. It never took the address again, though its partner died, its daemon was killed, and it restarted with no member in reach.
 
+## Knowing its LAN alone
+
+A member that was moved while its partner was down carried on the wrong LAN, since only the partner could disprove its saved verdict.
+
+| option | why not, or why |
+|---|---|
+| Wait for the partner after each start | A power cut that kills the gateway would stop the clinic, which is the case that a standby is for |
+| Remember the router's MAC | Replacing the router, which is often the switch too, would stop both members. An imaging LAN has none |
+| Require most remembered machines to match | A router that forgets its DHCP leases in a power cut renumbers most of them |
+| **Any one remembered machine at its old address** | Chosen. The router, a scanner or the partner will do. A visitor would need the same address at both clinics. Virtual routers' MACs are left out, since every site has the same |
+
+These were weighed, and only the last was built.
+
 ## What is left
 
 - The lead does not move for a failure of only the leader's uplink. The partner relays the leader's tunnels after 0.5 s, which is sooner than a takeover could end.

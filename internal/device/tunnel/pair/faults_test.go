@@ -2,11 +2,10 @@ package pair
 
 import (
 	"net/netip"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -40,6 +39,14 @@ func (w *world) drill() {
 	w.leads(w.spare, 2)
 }
 
+// makeState lets a directory take the phones' keys.
+func makeState(t *testing.T, dir string) {
+	id := store.NewIdentity("b", nil)
+	if err := id.Create(dir); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // onDisk returns a world whose standby has been armed with a state directory.
 func onDisk(t *testing.T, dir string) *world {
 	w := unproved(t)
@@ -61,7 +68,9 @@ func (w *world) powerCut() {
 }
 
 func TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack(t *testing.T) {
-	w := onDisk(t, t.TempDir())
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
 	w.spare.elsewhere = true
 	w.powerCut()
 	w.refuses(w.spare)
@@ -71,7 +80,7 @@ func TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack(t *testing
 }
 
 func TestAStandbyIsReadyOnlyOnceItHasSavedItsProof(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "state")
+	dir := t.TempDir()
 	w := onDisk(t, dir)
 	for w.spare.seat.arming.saver.Err() == nil {
 		time.Sleep(time.Millisecond)
@@ -80,9 +89,7 @@ func TestAStandbyIsReadyOnlyOnceItHasSavedItsProof(t *testing.T) {
 	if w.first.seat.Report().Ready || w.spare.seat.Report().Ready {
 		t.Error("the pair is called ready")
 	}
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		t.Fatal(err)
-	}
+	makeState(t, dir)
 	w.powerCut()
 	w.leads(w.spare, 2)
 }

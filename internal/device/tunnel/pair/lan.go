@@ -50,7 +50,7 @@ type lan struct {
 	holds  bool
 	// lacking says which LAN it is not on, and obstacle why it can take no address at all. Each may be empty.
 	lacking, obstacle string
-	// public is true if it has an address that the internet routes.
+	// public is true if it has an address that the internet routes, outside the pair's subnets.
 	public bool
 }
 
@@ -62,7 +62,7 @@ func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, h
 		}
 		shared := slices.Contains(gateway.Shared, a.Addr())
 		found.holds = found.holds || shared
-		found.public = found.public || !shared && a.Addr().Is4() && a.Addr().IsGlobalUnicast() && !a.Addr().IsPrivate()
+		found.public = found.public || !gateway.Routing(a.Addr()) && a.Addr().Is4() && a.Addr().IsGlobalUnicast() && !a.Addr().IsPrivate()
 		if a.IsSingleIP() {
 			continue
 		}
