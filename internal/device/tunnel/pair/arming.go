@@ -224,9 +224,9 @@ func (a *arming) save() error {
 		return nil
 	}
 	a.mu.Lock()
-	p := a.place
+	p, former := a.place, a.phones.GatewayKeys()[1:]
 	a.mu.Unlock()
-	if err := saveKeys(a.dir, a.phones.GatewayKeys()[1:]); err != nil {
+	if err := saveKeys(a.dir, former); err != nil {
 		return err
 	}
 	return p.save(a.dir)

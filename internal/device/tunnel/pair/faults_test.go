@@ -73,7 +73,9 @@ func TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack(t *testing
 	w := onDisk(t, dir)
 	w.spare.elsewhere = true
 	w.powerCut()
-	w.refuses(w.spare)
+	if w.spare.holds || !w.spare.seat.Astray() {
+		t.Error("it has taken over on another LAN")
+	}
 	w.spare.elsewhere = false
 	w.run(5 * time.Second)
 	w.leads(w.spare, 2)
