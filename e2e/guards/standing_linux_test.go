@@ -32,8 +32,8 @@ func TestAGatewayWithOnePortPassesNothingToTheRouterBeforeItHasItsRoute(t *testi
 	}
 	guarded("as a member")
 	spare.Shell("ip route add 10.0.0.0/8 via 192.168.1.254")
-	spare.Shell("until nft list chain ip qmesh sort | grep -q 192.168.1.254; do sleep 0.02; done")
 	guarded("with a second router")
+	spare.Shell("nft list table ip qmesh >saved; nft -c -f saved")
 
 	reboot(spare)
 	spare.Shell("ip route del 10.0.0.0/8; find state -mindepth 1 ! -name identity -delete")

@@ -78,6 +78,8 @@ func (s *story) install() {
 	for _, flag := range []string{"--listen", "--metrics", "--mtu", "--forward"} {
 		s.fails("in the service's flags", program, "service", "setup", "--", flag, "5")
 	}
+	s.fails("invalid port", program, "service", "setup", "--", "--metrics", "127.0.0.1:97470")
+	s.fails("the whole path", program, "service", "setup", "--", "--notify", "webhook.txt")
 	rig.WantText(s.t, s.run("reg", "query", environmentKey, "/v", "PATH"), `C:\Program Files\qmesh`, "system32")
 }
 

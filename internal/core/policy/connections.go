@@ -201,6 +201,24 @@ func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
 	return false
 }
 
+// withdrawn reports whether an end of a connection lies in a subnet that this device no longer routes.
+func (p *Pass) withdrawn(address, heldBy [4]byte) bool {
+	gateway, ok := p.layout.Roster.Member(p.layout.Principal)
+	at, _, _ := p.layout.Locate(addr(address))
+	return ok && gateway.Addr == addr(heldBy) && address != heldBy && !p.layout.Holds(at)
+}
+
+// fromWithdrawn reports whether a segment comes from such an end.
+func (p *Pass) fromWithdrawn(h header) bool {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if f := p.gate.table.flows[h.tuple]; f != nil {
+		return p.withdrawn(h.src, f.opener)
+	}
+	f := p.gate.table.flows[h.reverse()]
+	return f != nil && p.withdrawn(h.src, f.other)
+}
+
 // A Reset ends a TCP connection at one end.
 type Reset struct {
 	From, To netip.AddrPort
@@ -292,6 +310,10 @@ func (f *flow) untold() bool {
 func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {
 	if end.expects.Load() == 0 {
 		at, via, _, refusal := p.place(address)
+		if p.withdrawn(address, heldBy) {
+			end.via = nil
+			return true
+		}
 		here := p.layout.Holds(at) // even if this device is shut out
 		if refusal != "" && !here || holder(at) != heldBy {
 			return false

@@ -475,3 +475,16 @@ func TestJoiningAClinicTakesOverNeitherItsSubnetNorItsNames(t *testing.T) {
 	}
 	s.unique("192-168-7-9.south")
 }
+
+func TestAWithdrawnRouteResetsItsMachineAfterARestart(t *testing.T) {
+	s := newSite(t, "gateway")
+	s.connect("laptop", "laptop", 40000, "192.168.7.9", "")
+	s.restart()
+	s.edit(roster.MemberEdit{Key: s.key("gateway"), DropRoutes: imaging})
+	if told := s.resets(); len(told) != 2 {
+		t.Errorf("it tells %v", told)
+	}
+	if !s.verdict("", s.tcp("192.168.7.9", 104, "laptop", 40000, flagACK)).Over {
+		t.Error("the machine's answer to the prompt draws no reset")
+	}
+}

@@ -151,6 +151,8 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 		verdict.Abandoned = h.abandoned && !h.later && h.role != resetting
 	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
 		verdict.Over = p.stranded(h, from, verdict)
+	} else if h.proto == TCP && !h.later && from.Member == nil && origin(nil, verdict.Source) {
+		verdict.Over = p.view.Settled(p.now) && p.fromWithdrawn(h)
 	}
 	p.judged = h.usage()
 	return verdict

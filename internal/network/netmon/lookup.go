@@ -15,7 +15,8 @@ const maxDirect = 3
 // LookupIP resolves the name of a hub or a proxy. The guards may stop the system's resolver, by keeping its server or the name itself in
 // the mesh. A device must find its hubs even then, or it would hear of no removal. So it also asks that server from a socket that the guards pass.
 func LookupIP(ctx context.Context, network, host string) ([]netip.Addr, error) {
-	servers, _, _ := Resolvers() // with no descriptor free, the look-up fails too
+	servers, _, _ := Resolvers()                         // with no descriptor free, the look-up fails too
+	servers = slices.DeleteFunc(servers, netip.Addr.Is6) // the guards withhold none of those
 	withheld := slices.DeleteFunc(slices.Clone(servers), func(server netip.Addr) bool {
 		return source(new(net.Dialer), server) == source(outsideTunnel("udp", server), server)
 	})

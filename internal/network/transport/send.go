@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,7 @@ func (m *Mux) writeAll(next *entry, headers []packet.Header, packets [][]byte, t
 		m.socket.SendBatch(packets, next.Hop.Addr, tos)
 	default:
 		for _, data := range packets {
-			m.write(next.Hop, next.Limit, data)
+			m.write(next.Hop, next.Limit, tos.DSCP(), data) // a mark of congestion on a piece would be lost
 		}
 	}
 	return split
@@ -102,12 +103,12 @@ func (m *Mux) emit(sends []route.Send) {
 		}
 		m.socket.SendEach(datagrams) // they came first
 		datagrams = datagrams[:0]
-		m.write(s.Hop, s.Limit, data)
+		m.write(s.Hop, s.Limit, 0, data)
 	}
 	m.socket.SendEach(datagrams)
 }
 
-func (m *Mux) write(to route.Hop, limit int, data []byte) {
+func (m *Mux) write(to route.Hop, limit int, tos packet.TOS, data []byte) {
 	switch {
 	case to.Stream != 0:
 		m.streams.send(to, data)
@@ -115,10 +116,18 @@ func (m *Mux) write(to route.Hop, limit int, data []byte) {
 	case len(data) > limit:
 		m.counts.split.Add(1)
 		for _, piece := range m.split(data, limit, to) {
-			m.socket.Send(piece, to.Addr)
+			m.sendMarked(piece, to.Addr, tos)
 		}
 	default:
-		m.socket.Send(data, to.Addr)
+		m.sendMarked(data, to.Addr, tos)
+	}
+}
+
+func (m *Mux) sendMarked(data []byte, to netip.AddrPort, tos packet.TOS) {
+	if tos == 0 {
+		m.socket.Send(data, to)
+	} else {
+		m.socket.SendBatch([][]byte{data}, to, tos)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"qmesh/internal/network/netmon"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	// A port is given up after redialFor, in case the fault is a router's stale entry for it.
 	// Each has up to redialSpread more, so that the router never holds all the old entries beside all the new.
 	redialFor, redialSpread = 2 * time.Minute, 10 * time.Minute
+	// proxyPatience is for each of a proxy's addresses.
+	proxyPatience = 4 * time.Second
 )
 
 var errRerouted = errors.New("the host's way out changed")
@@ -75,7 +79,7 @@ func (d *dialler) dial(ctx context.Context, address string) (net.Conn, error) {
 	for {
 		try, cancel := context.WithCancelCause(ctx)
 		port := d.begin(address, &cancel)
-		conn, err := dialFrom(try, port.number, address)
+		conn, err := dialHost(try, port.number, address)
 		cancel(nil)
 		if c := d.end(address, &cancel, port, conn); c != nil {
 			return c, nil
@@ -112,6 +116,24 @@ func (d *dialler) end(address string, cancel *context.CancelCauseFunc, port dial
 	c := &dialledConn{TCPConn: conn.(*net.TCPConn), dialler: d, address: address, port: port}
 	d.conns[c] = true
 	return c
+}
+
+// dialHost looks up a proxy's name itself, since the guards may stop the system's resolver.
+func dialHost(ctx context.Context, port int, address string) (conn net.Conn, err error) {
+	if _, err := netip.ParseAddrPort(address); err == nil {
+		return dialFrom(ctx, port, address)
+	}
+	host, service, _ := net.SplitHostPort(address) // with no host, the look-up fails
+	addrs, err := netmon.LookupIP(ctx, "ip", host)
+	for _, addr := range addrs {
+		try, cancel := context.WithTimeout(ctx, proxyPatience)
+		conn, err = dialFrom(try, port, net.JoinHostPort(addr.Unmap().String(), service))
+		cancel()
+		if err == nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 // dialFrom takes any port if another program has that one.

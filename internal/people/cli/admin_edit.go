@@ -119,6 +119,23 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 	return wire.Key{}, withNext(fmt.Errorf("%d removed devices were called %.70q", len(gone), text), "give the key, which 'qmesh log' shows")
 }
 
+// handOver returns the edits that take a gateway's new subnets from the others in its networks. In two changes,
+// devices would stop guarding a subnet in between. It takes only what the new routes hold whole, and nothing from a pair.
+func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEdit) {
+	m, member := r.Member(edit.Key)
+	if !member || edit.Standby != nil {
+		return nil
+	}
+	heir := &roster.Member{Networks: m.Networks, Routes: edit.AddRoutes}
+	for _, old := range r.Routers() {
+		moved := lists.Filter(old.Routes, func(route netip.Prefix) bool { return old.Vacate(route).FilledBy(heir) })
+		if _, paired := r.Standby(old.Key); old.Key != m.Key && len(moved) > 0 && !paired {
+			edits = append(edits, roster.MemberEdit{Key: old.Key, DropRoutes: moved})
+		}
+	}
+	return edits
+}
+
 func (a *app) routeCommand() *cobra.Command {
 	var standby bool
 	var addresses []string
@@ -151,7 +168,7 @@ func (a *app) routeCommand() *cobra.Command {
 				gateway, _ := r.Place(m.StandsBy)
 				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(*roster.Member) []netip.Prefix { return gateway.Routes })
 			}
-			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
+			return roster.Change{Edit: append(handOver(r, edit), edit)}, err
 		})
 	}
 	add := member("add", "Propose routing subnets through a gateway, or through its standby", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p })

@@ -129,13 +129,26 @@ func (a *app) serviceFlags(flags []string) (*upFlags, error) {
 	err := cmp.Or(up.ParseFlags(flags), up.ValidateArgs(up.Flags().Args()), u.parse(a), u.config.Tunnel.Check())
 	for _, address := range []string{u.metrics, u.config.Tunnel.Socks5, u.config.Tunnel.DNS} {
 		if address != "" && err == nil {
-			_, _, err = net.SplitHostPort(address)
+			err = checkPort(address)
+		}
+	}
+	for _, target := range u.hooks {
+		if !strings.Contains(target, "://") && !filepath.IsAbs(target) {
+			err = fmt.Errorf("the service starts in another folder, so give --notify the whole path of %.80q", target)
 		}
 	}
 	if err = cmp.Or(err, directory.CheckAddrs(u.config.Endpoints)); err != nil {
 		return nil, fmt.Errorf("in the service's flags: %w", err)
 	}
 	return u, nil
+}
+
+func checkPort(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	return err
 }
 
 func (a *app) claimServiceDir() error {

@@ -19,6 +19,8 @@ const (
 	fencedSet, rangesSet, ownSet, nearbySet = "fenced", "ranges", "own", "nearby"
 	// linksSet pairs each link's name with itself.
 	linksSet = "links"
+	// hopsSet pairs each fenced address that a packet is being passed on to with itself.
+	hopsSet, routedChain = "hops", "routed"
 	// heardSet holds each address, protocol and port from which a neighbour has sent within heardFor.
 	heardSet, heardFor = "heard", 5 * time.Second
 	// dialledSet holds the address and ports of each datagram that the daemon has sent to a fenced address within dialledFor.
@@ -101,6 +103,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 	// A dropped datagram fails at once in the program that sent it, but a dropped SYN would be sent again.
 	refuse := slices.Insert(slices.Clone(stray), len(stray)-1, rule(opensTCP, reset))
 	chains = append(chains,
+		plain(routedChain, r.routed()...),
 		plain(comeChain, r.mayCome()...),
 		plain(leaveChain, r.mayLeave()...),
 		plain(unsureChain, r.unsure(refuse)...),
@@ -430,16 +433,21 @@ func (r ruleset) acceptOwn() []phrase {
 
 // sort marks what this machine passes on for others. A bridge shows its frames to these chains under br_netfilter.
 func (r ruleset) sort() []phrase {
-	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, r.toExits(), queries(jump(stayChain)))
+	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, []phrase{rule(to.in(fencedSet), jump(routedChain))}, queries(jump(stayChain)))
 	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)), rule(to.in(ownSet), jump(stayChain)))
 }
 
-// toExits keeps the guards' hold on a packet that a router would take off its link.
-func (r ruleset) toExits() (rules []phrase) {
-	for _, router := range r.Exits {
-		rules = append(rules, rule(to.in(fencedSet), to.notHost(router), nextHop(router), accept))
+// routed keeps the guards' hold on a packet that a router would take off its link. It names no
+// such router, since a new one is in use before the guards hear of it. It compares two registers as staysOnLink does.
+func (r ruleset) routed() (rules []phrase) {
+	for _, router := range r.Onward {
+		rules = append(rules, rule(nextHop(router), back))
 	}
-	return rules
+	const second = unix.NFT_REG32_01
+	again := &expr.Payload{DestRegister: second, Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4}
+	return append(rules,
+		rule(to.address(), phrase{again}, renew(hopsSet)),
+		rule(to.address(), phrase{&expr.Rt{Register: second, Key: expr.RtNexthop4}}, lookup(hopsSet, true), accept))
 }
 
 // noRedirects keeps the kernel from telling a sender to take a guarded address to the router, which it does before any chain can refuse the packet.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/userdata"
@@ -103,6 +104,10 @@ func (f *Filter) begin(t *nftables.Table, r ruleset) error {
 	}
 	pair := nftables.MustConcatSetType(nftables.TypeIFName, nftables.TypeIFName)
 	err := c.AddSet(&nftables.Set{Table: t, Name: linksSet, KeyType: pair, Dynamic: true, Size: maxLinks}, nil)
+	if t.Family == nftables.TableFamilyIPv4 {
+		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeIPAddr)
+		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: hopsSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: time.Second, Size: maxCallers}, nil))
+	}
 	if !r.live && t.Family == nftables.TableFamilyIPv4 {
 		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
 		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: heardSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: heardFor, Size: maxCallers}, nil))

@@ -9,6 +9,7 @@ import (
 	"go4.org/netipx"
 
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 )
 
 // keepNameServers opens DNS to a fenced address only on the owner's word, or at the clinic. The
@@ -103,7 +104,15 @@ func (p Plan) MeshNames() []string {
 		return nil
 	}
 	if strings.Contains(p.Suffix, ".") {
-		return []string{p.Suffix}
+		return append([]string{p.Suffix}, p.FormerSuffixes()...)
 	}
-	return append([]string{p.Suffix + "."}, p.Searched...)
+	return slices.Concat([]string{p.Suffix + "."}, p.Searched, p.FormerSuffixes())
+}
+
+// FormerSuffixes returns the suffix that every mesh begins with, once it has another. Programs may still use it, and it is nobody else's.
+func (p Plan) FormerSuffixes() []string {
+	if p.Suffix == "" || Within(roster.DefaultSuffix, p.Suffix) {
+		return nil
+	}
+	return []string{roster.DefaultSuffix}
 }

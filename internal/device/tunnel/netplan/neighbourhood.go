@@ -87,19 +87,15 @@ func (n Neighbourhood) owns(a netip.Addr) bool {
 // uses reports whether the uplink needs an address for this machine, or for a router.
 func (n Neighbourhood) uses(a netip.Addr) bool { return n.owns(a) || slices.Contains(n.Routers, a) }
 
-// exits returns the routers, except those on a proved LAN that no default route uses. Such a one may be the LAN's gateway.
-func (n Neighbourhood) exits(proved []Network) (exits []netip.Addr) {
+// onward returns the routers on a proved LAN that no default route uses. Such a one may be the LAN's gateway.
+func (n Neighbourhood) onward(proved []Network) (routers []netip.Addr) {
 	for _, router := range n.Routers {
-		if !slices.ContainsFunc(proved, func(local Network) bool { return local.Prefix.Contains(router) }) {
-			exits = append(exits, router)
+		atClinic := slices.ContainsFunc(proved, func(local Network) bool { return local.Prefix.Contains(router) })
+		if atClinic && !slices.ContainsFunc(n.Uplinks, func(u Uplink) bool { return u.Router == router }) {
+			routers = append(routers, router)
 		}
 	}
-	for _, u := range n.Uplinks {
-		if u.Router.IsValid() && !slices.Contains(exits, u.Router) {
-			exits = append(exits, u.Router)
-		}
-	}
-	return exits
+	return routers
 }
 
 // nearby returns what the machine reaches without a default route, and its name servers.

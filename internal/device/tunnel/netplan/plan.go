@@ -44,10 +44,15 @@ type Plan struct {
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
+<<<<<<< HEAD
 	// Exits are the routers to which this machine passes on nothing that is fenced, even by the link that it came by.
 	Exits []netip.Addr
 	// unproved would be the Reaches if the machine were not astray.
 	unproved []Reach
+=======
+	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
+	Onward []netip.Addr
+>>>>>>> f3de938b (Close the smaller leaks and stalls of the data path)
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -150,7 +155,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		p.judge(local.Network, f, s)
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
-	p.Exits = n.exits(p.Proved)
+	p.Onward = n.onward(p.Proved)
 	p.search(n.Search)
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)

@@ -17,7 +17,7 @@ import (
 type zone struct {
 	Server netip.Addr
 	Suffix string
-	// Searched and Reverse are Plan's, joined by spaces.
+	// Searched and Reverse are Plan's, joined by spaces. Searched has the former suffixes too.
 	Searched, Reverse string
 	// Spare is a mesh address that nobody has.
 	Spare netip.Addr
@@ -57,7 +57,7 @@ func (m *Manager) Close() error { return m.forget() }
 
 // Follow takes a plan, and never blocks. It also has the claim checked, and made again if need be.
 func (m *Manager) Follow(p netplan.Plan, generation int) {
-	m.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Searched, " "), strings.Join(p.Reverse, " "), p.Spare, generation})
+	m.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(append(p.FormerSuffixes(), p.Searched...), " "), strings.Join(p.Reverse, " "), p.Spare, generation})
 	wait.Signal(m.changed)
 }
 

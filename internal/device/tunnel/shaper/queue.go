@@ -36,6 +36,8 @@ type flow[P any] struct {
 	// CoDel next drops at dropAt, which is 0 while the wait is short. It has dropped count times, the last at droppedAt.
 	dropAt, droppedAt time.Duration
 	count             int
+	// doomed is one more than the id of a datagram whose first fragment was the last to be dropped.
+	doomed int
 }
 
 type waiting[P any] struct {
@@ -92,7 +94,7 @@ func (q *queue[P]) pop(now time.Duration, t tolerance) (w waiting[P], send bool)
 	if w = q.takeFirst(f); header.IPv4(w.ip).Protocol() == policy.TCP {
 		t.target = max(t.target, t.forTCP)
 	}
-	if now-w.since > t.limit() || f.stands(now, now-w.since, t) && !ippacket.MergeECN(w.ip, packet.CE) {
+	if f.drops(w.ip, now, now-w.since, t) {
 		return w, false
 	}
 	if ippacket.TOS(w.ip) >= realTime {
@@ -101,6 +103,18 @@ func (q *queue[P]) pop(now time.Duration, t tolerance) (w waiting[P], send bool)
 		f.deficit -= w.size()
 	}
 	return w, true
+}
+
+// drops judges a datagram by its first fragment, since the rest are no use without each other.
+func (f *flow[P]) drops(ip header.IPv4, now, waited time.Duration, t tolerance) bool {
+	if ip.FragmentOffset() != 0 {
+		return waited > longestWait || f.doomed == int(ip.ID())+1
+	}
+	dropped := waited > t.limit() || f.stands(now, waited, t) && !ippacket.MergeECN(ip, packet.CE)
+	if f.doomed = 0; dropped {
+		f.doomed = int(ip.ID()) + 1
+	}
+	return dropped
 }
 
 // stands reports whether the flow's sender is to be told of congestion, given how long its first packet has waited.

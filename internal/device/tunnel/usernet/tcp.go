@@ -25,6 +25,9 @@ const (
 	backlog    = 1024
 	leastShare = 128 << 10
 	bulkWrite  = 8 << 10
+	// gVisor keeps each write as a segment, and does not count the 700 bytes that a segment costs. So a connection
+	// that writes little at a time gets a buffer for about this many of its writes.
+	maxWaitingWrites, smoothing = 512, 64
 	// Keepalives find a peer that has lost a silent connection, since it answers with a reset. No answer may only be an outage,
 	// and the programs' own keepalives stop at their daemons. So a connection waits for as long as a gate remembers a silent one.
 	keepaliveIdle, keepaliveEvery, keepaliveFor = 10 * time.Minute, 5 * time.Minute, 24 * time.Hour
@@ -37,7 +40,9 @@ type conn struct {
 	queue    *waiter.Queue
 	layer    *layer
 	// wrote is the counting period of its last Write.
-	wrote   *int64
+	wrote *int64
+	// usual is a moving average of its writes' sizes, times smoothing.
+	usual   *atomic.Int64
 	evicted context.Context
 	id      flowID
 	// far is set if its handshake crossed a long path.
@@ -53,7 +58,9 @@ func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	_ = endpoint.GetSockOpt(&info)
 	ends := endpoint.Info().(*stack.TransportEndpointInfo).ID
 	id := flowID{target(ends), netip.AddrPortFrom(netip.AddrFrom4(ends.RemoteAddress.As4()), ends.RemotePort)}
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), l.open.add(endpoint), id, info.RTT >= longPath}
+	usual := new(atomic.Int64)
+	usual.Store(smoothing * tcpBuffer / maxWaitingWrites)
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), usual, l.open.add(endpoint), id, info.RTT >= longPath}
 }
 
 // Evicted ends with Stack.Evict, so that whoever copies from c can stop even while blocked on its other side.
@@ -102,7 +109,12 @@ func (c *writerCount) count(seen *int64) int64 {
 // half the buffer is free, which on a slow link looks like a stall.
 func (c conn) Write(b []byte) (int, error) {
 	pause := nudgeEvery
-	if len(b) >= bulkWrite && !c.layer.link.stack.cfg.Terse {
+	usual := c.usual.Add(int64(len(b))-c.usual.Load()/smoothing) / smoothing
+	switch {
+	case c.layer.link.stack.cfg.Terse:
+	case usual*maxWaitingWrites < leastShare:
+		c.endpoint.SocketOptions().SetSendBufferSize(max(usual*maxWaitingWrites, tcp.MinBufferSize), false)
+	case len(b) >= bulkWrite || c.endpoint.SocketOptions().GetSendBufferSize() < leastShare:
 		size := max(tcpBuffer/c.layer.writers.count(c.wrote), leastShare)
 		if p := c.layer.link.stack.repeater.pipeOf(c.id); 2*p.window > size {
 			size, pause = max(size, p.window), p.rtt/32

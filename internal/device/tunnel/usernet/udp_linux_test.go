@@ -65,3 +65,22 @@ func TestAUDPFlowThatWaitsHoldsNoBuffer(t *testing.T) {
 		t.Errorf("each flow holds %d bytes", each)
 	}
 }
+
+func TestSmallWritesInAnOutageTakeLittleMemory(t *testing.T) {
+	var down atomic.Bool
+	r := road{kbit: 100_000, queue: time.Second, drop: func([]byte) bool { return down.Load() }}
+	s := r.open(t, 1, new(atomic.Int64), func(c net.Conn) { _, _ = c.Read(make([]byte, 1)) })
+	c, err := s.Dial(t.Context(), "tcp", netip.AddrPortFrom(server, 9))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	down.Store(true)
+	before := heapInUse()
+	for err = c.SetWriteDeadline(time.Now().Add(time.Second / 2)); err == nil; {
+		_, err = c.Write(make([]byte, 20))
+	}
+	if grown := heapInUse() - before; grown > 3<<20 {
+		t.Errorf("one connection takes %d KiB", grown>>10)
+	}
+}
