@@ -21,8 +21,8 @@ the withdrawal and the removal would close a subnet that the admins had already 
 A vacancy [competes for its addresses](same-numbers.md) as its gateway did, so a laptop whose home is another clinic keeps that clinic's route. Only a gateway that shares one of
 its networks can fill it. The log already forbids two such gateways to overlap, so such a route must be new and meant.
 
-The same memory keeps a subnet fenced when the rule that allowed it goes. It is dropped when the device leaves a network, or a laptop that moved
-to a clinic with the same numbers would lose its new LAN for ever. I did not fence every clinic's subnets on every device: one clinic's route would
+The same memory keeps a subnet fenced when the rule that allowed it goes. At first it was dropped when the device left a network, so that a laptop that moved
+to a clinic with the same numbers kept its new LAN. [That leaked](bugs/leaving-a-network-unguards-its-subnet.md). I did not fence every clinic's subnets on every device: one clinic's route would
 then take an unrelated clinic's second VLAN away.
 
 ## Subnets only answer

@@ -39,6 +39,14 @@ func forward(ctx context.Context, r *roster.Roster, network string, query, refus
 	servers = slices.DeleteFunc(servers, func(a netip.Addr) bool {
 		return slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == a })
 	})
+	var at []netip.AddrPort
+	for _, server := range servers {
+		at = append(at, netip.AddrPortFrom(server, names.Port))
+	}
+	return askInTurn(ctx, at, network, query, refusal)
+}
+
+func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte) []byte {
 	refusal[3] &^= codeMask
 	ctx, cancel := context.WithTimeout(ctx, silentUpstreams*upstreamPatience)
 	defer cancel()
@@ -56,10 +64,10 @@ func forward(ctx context.Context, r *roster.Roster, network string, query, refus
 	return refusal
 }
 
-func exchange(ctx context.Context, network string, server netip.Addr, query []byte) []byte {
+func exchange(ctx context.Context, network string, server netip.AddrPort, query []byte) []byte {
 	ctx, cancel := context.WithTimeout(ctx, upstreamPatience)
 	defer cancel()
-	c, err := new(net.Dialer).DialContext(ctx, network, netip.AddrPortFrom(server, names.Port).String())
+	c, err := new(net.Dialer).DialContext(ctx, network, server.String())
 	if err != nil {
 		return nil
 	}

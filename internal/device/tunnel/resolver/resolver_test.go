@@ -88,3 +88,24 @@ func TestANewConnectionDisplacesTheOldest(t *testing.T) {
 		t.Error("257 connections are open")
 	}
 }
+
+func TestAQueryGoesOnPastAResolverThatRefuses(t *testing.T) {
+	var servers []netip.AddrPort
+	for _, code := range []dns.RCode{dns.RCodeRefused, dns.RCodeServerFailure, dns.RCodeNameError} {
+		c, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		servers = append(servers, netip.MustParseAddrPort(c.LocalAddr().String()))
+		go func() {
+			message := make([]byte, phoneMTU)
+			n, from, _ := c.ReadFrom(message)
+			message[3] = byte(code)
+			_, _ = c.WriteTo(message[:n], from)
+		}()
+	}
+	if code := dns.RCode(askInTurn(t.Context(), servers, "udp", framedQuery()[2:], framedQuery()[2:])[3]); code != dns.RCodeNameError {
+		t.Errorf("the phone gets %v", code)
+	}
+}

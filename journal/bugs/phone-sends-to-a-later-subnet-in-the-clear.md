@@ -1,0 +1,9 @@
+# A phone sent to a later subnet, and to its gateway's address, in the clear
+
+- **Found by** an independent tester (a model) of phones.
+- **How it showed.** On another Wi-Fi, a stranger got the phone's datagrams.
+- **Cause.** The settings listed only the subnets of the day, less the gateway's LAN address.
+- **Fix.** They also list the three private blocks, less the addresses without which the phone cannot connect.
+- **Cost.** An Android phone reaches private addresses only through the mesh. Phones need new settings to gain this.
+- **Test.** `TestACodeCoversLaterSubnetsAndItsGatewaysOwnAddress` in `internal/device/tunnel/phone`.
+- **What is left.** By the tester's reading of Apple's documents, an iPhone prefers its Wi-Fi's own subnet to any list. `wg-quick` prefers it to a wider block. No settings can change the first, so the guide says to use names. Neither app has been run.
