@@ -143,6 +143,7 @@ func (l *Ledger) accept(n *Node, seal *Certificate) {
 
 // moveHead finishes what accepting entries or a checkpoint began.
 func (l *Ledger) moveHead(n *Node, seal *Certificate) {
+	switches := !l.Empty() && !l.certifies() && n.Header.Format >= CertificateFormat
 	l.storeRoster(n.Roster)
 	l.head, l.state.Seal = n, seal
 	l.noteHead()
@@ -157,6 +158,9 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate) {
 	l.reviewWords()
 	l.reviewDates()
 	l.reviewJudges()
+	if switches {
+		l.shedAtTheSwitch()
+	}
 	l.review()
 	l.reviewOrders()
 	l.dropProofs()

@@ -183,7 +183,7 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		}
 		if n.Header.Format >= CertificateFormat && (l.certifies() || n.Header.Removes != RemovalID(n.Removes)) {
 			l.certifyVotes(n)
-		} else {
+		} else if !l.lapsedAtTheSwitch(n) {
 			l.tallyOrder(n)
 		}
 	}

@@ -72,6 +72,9 @@ func (n *Node) Mandate() *Mandate { return n.mandate }
 // AdminsEntry names the entry that installed the admins after n, which must have a Roster.
 func (n *Node) AdminsEntry() Ref { return n.admins }
 
+// AuthorityEntry returns the last authority entry up to n.
+func (n *Node) AuthorityEntry() Ref { return n.authority }
+
 // Vouchers returns the set that seals the entries after n, which must have a Roster.
 func (n *Node) Vouchers() VoucherSet { return n.mandate.vouchers(n.authority.Hash) }
 

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -76,6 +77,29 @@ func (l *Ledger) reviewJudges() {
 			l.judges.Unnamed = a
 		}
 	}
+}
+
+// shedAtTheSwitch keeps the switch from completing a removal. Signatures of format 3 name no quorum, and the log forgets at the
+// switch which of them were withdrawn before the quorum fell. So the ledger drops those that were too few, and would now be enough.
+// Any that are still meant come again, from its peers or with their admins' next commands.
+func (l *Ledger) shedAtTheSwitch() {
+	lapsed := map[wire.Hash]bool{}
+	for key, ids := range l.book.naming {
+		unnamed := lists.Filter(l.meantAgainst(key), Signature.Unnamed)
+		if !l.Barred(key) && len(removal.SignersOf(unnamed)) >= l.judges.Present().K {
+			maps.Copy(lapsed, lists.Set(ids))
+		}
+	}
+	for _, id := range sortedKeys(lapsed) {
+		o := l.book.orders[id]
+		l.store(id, Order{Keys: o.Keys, Sigs: lists.Filter(o.Sigs, Signature.Named)})
+		l.news.Uncounted = true
+	}
+}
+
+// lapsedAtTheSwitch is shedAtTheSwitch for the signatures that come with the votes on an entry of format 3.
+func (l *Ledger) lapsedAtTheSwitch(n *Node) bool {
+	return l.certifies() && n.judges.Authority.K > l.judges.Present().K && !n.Quorate()
 }
 
 // Certificates returns valid certificates against those of some keys that have one and are not logged.

@@ -77,6 +77,11 @@ func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 	}) >= a.K
 }
 
+// Outvoted returns the admins whose signatures against a key count, although a quorum has rejected them.
+func (l *Ledger) Outvoted(key wire.Key) []wire.Key {
+	return slices.DeleteFunc(removal.SignersOf(l.meantAgainst(key)), func(signer wire.Key) bool { return !l.released(l.Roster().Authority(), key, signer) })
+}
+
 // Accusers returns the admins who are known to have signed against a key, whether or not they still mean it, in order.
 func (l *Ledger) Accusers(key wire.Key) []wire.Key {
 	admins := removal.SignersOf(l.against(key, nil))

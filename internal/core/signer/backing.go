@@ -103,7 +103,7 @@ func (b *board) foresee(item *Item, r *roster.Roster) {
 	var lines []string
 	when := ""
 	if after.Format() >= chain.CertificateFormat {
-		when = " at the next command of any of its signers"
+		when = " at the next command of any of its signers who approves this"
 	}
 	for _, key := range item.completes {
 		lines = append(lines, fmt.Sprintf("cut off %s (key %s) for good%s, since %d admins have signed its removal and are then a quorum",

@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// Suspensions says whom the quarantine would shut out or let back in if this admin
+// Suspensions says who would be cut off for good, and whom the quarantine would shut out or let back in, if this admin
 // signed some items now, and then once those that are no removals were accepted.
 func (s *Session) Suspensions(items []Item) (lines []string) {
 	var signed []chain.Order
@@ -28,11 +28,13 @@ func (s *Session) Suspensions(items []Item) (lines []string) {
 		}
 	}
 	r := s.Head.Roster
+	doomed := s.completes(keys)
+	lines = s.announce(doomed)
 	say := func(when string, was, is []wire.Key) {
-		for _, key := range lists.Without(is, was) {
+		for _, key := range lists.Without(is, slices.Concat(was, doomed)) {
 			lines = append(lines, fmt.Sprintf("%s suspends %s (key %s), until its signers withdraw or a quorum decides.", when, DeviceName(r, key), key.Short()))
 		}
-		for _, key := range lists.Without(was, is) {
+		for _, key := range lists.Without(was, slices.Concat(is, doomed)) {
 			lines = append(lines, fmt.Sprintf("WARNING: %s lifts the suspension of %s (key %s), whose removal still waits.", when, DeviceName(r, key), key.Short()))
 		}
 	}
@@ -40,7 +42,7 @@ func (s *Session) Suspensions(items []Item) (lines []string) {
 	say("Signing", s.Ledger.Suspended(), now)
 	q := r.Quarantine()
 	var spared []string
-	for _, key := range lists.Without(keys, now) {
+	for _, key := range lists.Without(keys, slices.Concat(now, doomed)) {
 		if q.Signatures == 1 && r.MaySuspend(key) && !s.Ledger.Barred(key) {
 			spared = append(spared, DeviceName(r, key))
 		}

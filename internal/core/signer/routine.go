@@ -130,8 +130,18 @@ func (s *Session) clash(item Item, ahead []Item, conflicts []Conflict) error {
 		return nil
 	case !c.OnlyRemoves():
 		return s.Crowded(c, ahead)
-	case !slices.ContainsFunc(c.Remove, s.mayVouch) || s.Seals(c, nil).Check(nil) != nil: // its proposer has said that it is stolen
+	case !slices.ContainsFunc(c.Remove, s.mayVouch) || s.calledStolen(item):
 		return nil
 	}
 	return s.Seals(c, ahead).Check(nil)
+}
+
+// calledStolen reports whether a removal left too few vouchers when it was proposed, which only the word that they are stolen allows.
+// If the vouchers have changed since, it may have been harmless then.
+func (s *Session) calledStolen(item Item) bool {
+	c := item.Change()
+	others := lists.Without(s.Head.Roster.Authority().Sealers(), c.Remove)
+	dated := !item.orderOnly || s.Frozen // a bare order has no base, but a freeze stops the vouchers changing
+	asProposed := dated && c.Base >= s.Head.AuthorityEntry().Position && s.Tip.Roster.Authority().SameVouchers(s.Head.Roster.Authority())
+	return asProposed && len(others) < s.Head.Roster.Authority().Q()
 }

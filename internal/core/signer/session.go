@@ -68,10 +68,11 @@ type Session struct {
 	// a vote on the rival of a saved entry. Proposer means that the rival is this admin's draft.
 	CheckVouchers func(proposer bool) error
 
-	rules *safety.Signer
-	now   time.Time
-	rand  io.Reader
-	wrap  func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
+	rules  *safety.Signer
+	device *chain.Ledger // as it was given
+	now    time.Time
+	rand   io.Reader
+	wrap   func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
 
 	approvals []*named // those that may be signed now, oldest first
 	dismissed []wire.Key
@@ -88,7 +89,7 @@ type Session struct {
 
 // Begin brings the record up to date with a ledger, which it does not change.
 func (a Admin) Begin(l *chain.Ledger) *Session {
-	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), now: a.Now, rand: a.Rand, wrap: a.Wrap}
+	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), device: l, now: a.Now, rand: a.Rand, wrap: a.Wrap}
 	s.Adopted, s.rules.VouchersDestroyed, s.rules.Now = s.rules.Restored, a.VouchersDestroyed, a.Now.Unix()
 	if s.wrap == nil {
 		s.wrap = secret.Wrap

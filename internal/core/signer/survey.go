@@ -237,7 +237,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.explainQuarantine(&sit.Waiting[i])
 	}
 	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
-	sit.Notes = append(sit.Notes, b.offerClosing(sit.Waiting)...)
+	sit.Notes = slices.Concat(sit.Notes, b.leftovers(sit), b.offerClosing(sit.Waiting))
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 )
 
 // Text returns the lines that carry some words and signatures on the removal of a key to any device, however far behind or ahead.
@@ -15,10 +16,19 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	for _, w := range said.Withdrawals {
 		lines = append(lines, ShortWithdrawal(w))
 	}
-	if slices.ContainsFunc(said.Orders, chain.Order.Named) {
+	named := removal.Keeping(said.Orders, chain.Signature.Named)
+	switch {
+	case len(named) == 0:
+		return legacyLines(l, key, said, lines)
+	case l.Barred(key):
 		return append(lines, approvalLines(l, key, said.Orders)...)
 	}
-	return legacyLines(l, key, said, lines)
+	// A signature that names no authority counts towards whatever quorum its reader knows, so it travels only with its note.
+	said.Orders = removal.Keeping(said.Orders, chain.Signature.Unnamed)
+	if len(said.Orders) > 0 {
+		lines = legacyLines(l, key, said, lines)
+	}
+	return append(lines, approvalLines(l, key, named)...)
 }
 
 // A Reading is what a text holds for one device.

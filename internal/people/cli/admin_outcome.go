@@ -52,6 +52,8 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 			if names := waiting[i].Suspended; len(names) > 0 {
 				s.notef("Still in quarantine: %s, by the signature of %s.", someOf(names, 5), strings.Join(waiting[i].SuspendedBy, ", "))
 			}
+		} else if note := s.view.StillCounts(rejected); note != "" && rejected.Clears() != nil {
+			s.notef("%s no longer waits. %s", rejected.ID, note)
 		} else {
 			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
 		}

@@ -21,6 +21,7 @@ var ErrOwnRetirement = fmt.Errorf("%w: this key voted for its own retirement, so
 type orders struct {
 	ordered  func() map[wire.Key]bool // the keys that this admin or a quorum has signed against
 	retiring bool
+	foreseen []wire.Key // Record.Foreseen, before the record forgot the change of admins that has landed
 }
 
 func (s *Signer) readOrders() {
@@ -95,15 +96,20 @@ func (s *Signer) HoldsBack(keys []wire.Key) bool {
 	})
 }
 
+// askedRemovals returns the keys whose removal the owner has approved in this sitting.
+func (s *Signer) askedRemovals() (keys []wire.Key) {
+	for id, a := range s.Approvals() {
+		if s.asked[id] {
+			keys = append(keys, a.Change.Remove...)
+		}
+	}
+	return keys
+}
+
 // sendAskedOrders hands over the orders that were held back, and whose removals the owner has now approved.
 // It dates them afresh, since they may complete an order here under admins or a quorum that have changed elsewhere.
 func (s *Signer) sendAskedOrders() error {
-	var asked []wire.Key
-	for id, a := range s.Approvals() {
-		if s.asked[id] {
-			asked = append(asked, a.Change.Remove...)
-		}
-	}
+	asked := s.askedRemovals()
 	if s.Record.Authority != nil || !s.HoldsBack(asked) {
 		return nil
 	}

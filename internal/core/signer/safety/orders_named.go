@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -52,17 +53,7 @@ func (s *Signer) retired() bool { return s.Record.Authority != nil && !s.Record.
 // nameNewAuthority signs again each of the admin's open orders that names an earlier authority than it knows, and keeps its time.
 // Approvals that all predate a change of admins would otherwise never add up under it.
 func (s *Signer) nameNewAuthority() error {
-	if s.Record.Authority == nil || s.retired() || !s.Head.Roster.Authority().IsAdmin(s.Self) {
-		return nil
-	}
-	stale := func(o chain.Order) bool {
-		if !o.SignedBy(s.Self) || o.Sigs[0].Under.Equal(s.Record.Authority) {
-			return false
-		}
-		open := !s.withheld(s.Ledger, o.Keys) && !Removed(s.Head.Roster, lists.Without(o.Keys, s.Unlogged)...)
-		return open && o.Verify(s.Ledger.Scope()) == nil
-	}
-	for _, o := range lists.Filter(s.Record.Orders, stale) {
+	for _, o := range lists.Filter(s.Record.Orders, s.stale) {
 		if err := s.signOrderAt(o.Keys, removal.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {
 			return err
 		}
@@ -70,4 +61,40 @@ func (s *Signer) nameNewAuthority() error {
 		s.read(s.Ledger)
 	}
 	return nil
+}
+
+// stale reports whether nameNewAuthority signs one of the record's orders again.
+func (s *Signer) stale(o chain.Order) bool {
+	serves := s.Record.Authority != nil && !s.retired() && s.Head.Roster.Authority().IsAdmin(s.Self)
+	if !serves || !o.SignedBy(s.Self) || o.Sigs[0].Under.Equal(s.Record.Authority) {
+		return false
+	}
+	open := !s.withheld(s.Ledger, o.Keys) && !Removed(s.Head.Roster, lists.Without(o.Keys, s.Unlogged)...)
+	return open && s.meansUnderTodaysQuorum(o) && o.Verify(s.Ledger.Scope()) == nil
+}
+
+// meansUnderTodaysQuorum reports whether one of the admin's orders may name the newest authority. Its owner gave it as one
+// of a quorum, and it counts towards a smaller one only if the owner asks again, or was shown that in approving the fall.
+func (s *Signer) meansUnderTodaysQuorum(o chain.Order) bool {
+	known := cmp.Or(o.Sigs[0].Under, s.Ledger.Judges().Unnamed)
+	if known == nil || known.K <= s.Record.Authority.K {
+		return true
+	}
+	meant := lists.Set(slices.Concat(s.askedRemovals(), s.foreseen))
+	return lists.Every(o.Keys, func(key wire.Key) bool { return meant[key] || s.Ledger.Barred(key) })
+}
+
+// Joins returns the keys against which the admin's next round may add a signature that counts, without the owner's asking.
+func (s *Signer) Joins() (keys []wire.Key) {
+	for _, o := range s.Record.Orders {
+		if s.stale(o) {
+			keys = append(keys, o.Keys...)
+		}
+	}
+	for _, a := range s.Approvals() {
+		if s.Unsigned(a.Change.Remove) {
+			keys = append(keys, a.Change.Remove...)
+		}
+	}
+	return keys
 }

@@ -80,6 +80,7 @@ type Signer struct {
 func Open(key wire.Signer, record *Record, l *chain.Ledger) *Signer {
 	s := &Signer{Record: record, Self: key.Public(), key: key, device: l}
 	s.asked = map[wire.Hash]bool{}
+	s.foreseen = record.Foreseen
 	record.forget(l)
 	s.Restored = record.restore(l, s.Self)
 	l = s.afresh()
