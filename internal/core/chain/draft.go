@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,7 @@ type Proposal struct {
 	// Fresh names the Changes that no entry anywhere can hold. They follow those carried whatever the clocks say.
 	Fresh []wire.Hash
 	// CanWait names the changes that are left for a later entry, the last first, while all together exceed MaxCargo.
+	// A thaw also leaves those that are Crowded.
 	CanWait []wire.Hash
 	// Handover names the unlogged removals, and Signed holds the signatures on them.
 	// They are used only if the admins change.
@@ -63,6 +65,9 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 		defer func() { seen[id] = true }()
 		return seen[id]
 	})
+	if len(p.Proofs) > 0 {
+		body.Changes = inSafeSteps(parent.Roster, body.Changes, p.CanWait)
+	}
 	body.Changes = fitted(body.Changes, p.CanWait)
 	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
 	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
@@ -80,6 +85,26 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	}
 	_, _, err = openNode(n.Entry)
 	return n.Entry, cmp.Or(err, checkReseat(&n.Header, &parent.Header))
+}
+
+// Crowded reports whether a change of admins would be a safe step after an entry on r that holds some changes, but is none in that entry (A5).
+func Crowded(r *roster.Roster, ahead []roster.Change, c roster.Change) bool {
+	if !c.TouchesAdmins() || c.Seat {
+		return false
+	}
+	before, _ := r.Apply(ahead...)
+	_, apart := before.Apply(c)
+	_, together := before.Continue(r.Authority(), c)
+	return errors.Is(errors.Join(together...), roster.ErrLockout) && !errors.Is(errors.Join(apart...), roster.ErrLockout)
+}
+
+func inSafeSteps(r *roster.Roster, changes []roster.Change, canWait []wire.Hash) (kept []roster.Change) {
+	for _, c := range changes {
+		if !slices.Contains(canWait, c.ID()) || !Crowded(r, kept, c) {
+			kept = append(kept, c)
+		}
+	}
+	return kept
 }
 
 // fitted applies Proposal.CanWait. It always keeps the first change.

@@ -55,12 +55,15 @@ func (l *Ledger) Authorities() (all []*removal.Authority) {
 }
 
 // A tenure is all that the Judges depend on.
-type tenure struct{ format, admins, closedBy uint64 }
+type tenure struct {
+	format, admins, closedBy uint64
+	kept                     int
+}
 
 // reviewJudges brings the judges up to date with the head. The switch closes the authorities before its own, and
 // signatures of format 3 count as naming that one.
 func (l *Ledger) reviewJudges() {
-	now := tenure{l.head.Header.Format, l.head.admins.Position, l.Roster().ClosedBy()}
+	now := tenure{l.head.Header.Format, l.head.admins.Position, l.Roster().ClosedBy(), len(l.Roster().KeptOpen())}
 	if now == l.tenure {
 		return
 	}
@@ -70,7 +73,7 @@ func (l *Ledger) reviewJudges() {
 			switched = step
 		}
 	}
-	l.tenure, l.judges = now, &removal.Judges{Open: removal.Open(all, max(now.closedBy, switched.judgedBy))}
+	l.tenure, l.judges = now, &removal.Judges{Open: removal.Open(all, max(now.closedBy, switched.judgedBy), l.Roster().KeptOpen()...)}
 	l.switchedAt = switched.position
 	for _, a := range all {
 		if switched.position > 0 && a.Position == switched.judgedBy {

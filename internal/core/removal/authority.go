@@ -82,14 +82,15 @@ func (j *Judges) Present() *Authority { return j.Open[0] }
 //
 // The admins close all that had been replaced by some position. An authority also closes by itself once a majority of the admins
 // is twice its quorum, or a whole quorum of it has retired. So neither a founder nor retired keys keep the power to remove while nobody thinks of closing.
-func Open(all []*Authority, closedBy uint64) []*Authority {
+// The admins exempt those at the positions in kept, which a site that was cut off may be obeying.
+func Open(all []*Authority, closedBy uint64, kept ...uint64) []*Authority {
 	open := []*Authority{all[0]}
 	for i, former := range all[1:] {
 		successor := all[i]
 		if successor.Position <= closedBy {
 			break
 		}
-		if !slices.ContainsFunc(all[:i+1], former.outgrownBy) {
+		if slices.Contains(kept, former.Position) || !slices.ContainsFunc(all[:i+1], former.outgrownBy) {
 			open = append(open, former)
 		}
 	}

@@ -93,6 +93,9 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	for _, desk := range c.Desks {
 		d.report("desk", d.addDesk(desk))
 	}
+	if len(c.KeepOpen) > 0 {
+		d.settings.KeptOpen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.settings.KeptOpen, c.KeepOpen))))
+	}
 	if c.Close {
 		d.settings.ClosedBy = max(d.settings.ClosedBy, c.Base)
 	}

@@ -90,6 +90,8 @@ type Change struct {
 	Delegate *Delegation `cbor:"122,keyasint,omitzero" json:",omitempty"`
 	// Warrant makes it a delegate's change, which has effect only within the delegation.
 	Warrant *Warrant `cbor:"123,keyasint,omitzero" json:",omitempty"`
+	// KeepOpen holds the positions of authorities that only a Close may end, however far the admins outgrow them. It needs format 5.
+	KeepOpen []uint64 `cbor:"140,keyasint,omitempty" json:",omitempty"`
 }
 
 // IsCancellation reports whether the change cancels another, and does nothing else.

@@ -48,6 +48,7 @@ type settings struct {
 	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
 	Aliases    []Alias   `cbor:"40,keyasint,omitempty"` // sorted by network and subnet
 	ClosedBy   uint64    `cbor:"50,keyasint,omitempty"`
+	KeptOpen   []uint64  `cbor:"140,keyasint,omitempty"` // sorted
 	// Traces holds what is left of the precedents just before those, oldest first.
 	Traces [][]byte `cbor:"13,keyasint,omitempty"`
 
@@ -57,6 +58,9 @@ type settings struct {
 
 // ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.
 func (r *Roster) ClosedBy() uint64 { return r.settings.ClosedBy }
+
+// KeptOpen returns the positions of the authorities that neither growth nor retirements close. The caller must not change the slice.
+func (r *Roster) KeptOpen() []uint64 { return r.settings.KeptOpen }
 
 // Empty returns the roster that genesis applies its changes to.
 func Empty() *Roster { return new(*empty()) }

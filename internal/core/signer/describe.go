@@ -316,6 +316,9 @@ func (d *describer) authority(c *roster.Change) {
 	if c.Seat {
 		d.seat()
 	}
+	if len(c.KeepOpen) > 0 {
+		d.say("let today's quorum go on removing devices until every site knows of this, since some may be cut off")
+	}
 	if c.Close {
 		d.say("close the former admins' authority: only the admins of entry %d and later can then remove a device, also at a site that is cut off", c.Base)
 	}

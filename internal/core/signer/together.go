@@ -2,7 +2,6 @@ package signer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer/safety"
 )
@@ -55,10 +55,7 @@ func (s *Session) Crowded(c roster.Change, ahead []Item) error {
 		return nil
 	}
 	ahead = others(ahead, &c, (*roster.Change).TouchesAdmins)
-	before, _ := s.Tip.Roster.Apply(plain(inOrder(changesOf(ahead)))...)
-	_, apart := before.Apply(c)
-	_, together := before.Continue(s.Tip.Roster.Authority(), c)
-	if !errors.Is(errors.Join(together...), roster.ErrLockout) || errors.Is(errors.Join(apart...), roster.ErrLockout) {
+	if !chain.Crowded(s.Tip.Roster, plain(inOrder(changesOf(ahead))), c) {
 		return nil
 	}
 	return fmt.Errorf("%w: together with %s this changes too many admins at once; wait until that is accepted, or reject it", roster.ErrLockout, idsOf(ahead))

@@ -93,3 +93,32 @@ func TestARejectedChangeTakesNoRoomFromItsCorrection(t *testing.T) {
 	w.approve(w.mesh, w.propose(1, w.mesh, w.bulky("meant")), 2)
 	w.expect("meant", "-typo")
 }
+
+func (w *world) retiring(admins ...int) (c roster.Change) {
+	for _, admin := range admins {
+		c.DropAdmins = append(c.DropAdmins, w.key(admin).Public())
+	}
+	return c
+}
+
+func TestAThawLeavesASavedRetirementThatItHasNoRoomForToTheNextEntry(t *testing.T) {
+	w := bereft(t, 9)
+	a, b := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(a, w.propose(1, a, w.retiring(1, 2)), 2, 3, 4, 5)
+	w.records[5] = nil
+	w.approve(b, w.propose(5, b, w.retiring(7, 8, 9)), 6, 7, 8, 9)
+	w.sync(a, b)
+	w.stalled = false
+	thaw := w.propose(1, w.mesh, w.retiring(5))
+	w.approve(w.mesh, thaw, 2, 3, 4)
+	_ = w.tryApprove(6, w.mesh, thaw) // the other retirement must wait for the seal
+	w.expect()
+	for turn := range 18 {
+		if admin := []int{3, 4, 6, 7, 8, 9}[turn%6]; w.mesh.Roster().Authority().IsAdmin(w.key(admin).Public()) {
+			_ = w.tryApprove(admin, w.mesh, "")
+		}
+	}
+	if n := len(w.mesh.Roster().Authority().Admins); n != 3 {
+		t.Fatalf("%d admins serve\n%s", n, w)
+	}
+}

@@ -22,6 +22,7 @@ import (
 
 func (a *app) adminCommand() *cobra.Command {
 	var replace []string
+	var force bool
 	add := a.signing(&cobra.Command{
 		Use:   "add {FILE.pub | REQUEST}...",
 		Short: "Propose new admins",
@@ -35,6 +36,7 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		Example: "  qmesh admin add admin10.key.pub --replace admin4 --key admin1.key",
 		Args:    operands("FILE.pub..."),
 	}, func(ctx context.Context, s *sitting, args []string) error {
+		s.force = force
 		added, err := s.readAdmins(args)
 		if err != nil {
 			return err
@@ -46,15 +48,19 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		})
 	})
 	add.Flags().StringSliceVar(&replace, "replace", nil, "also retire the admin with this `NAME`; repeatable")
-	remove := a.proposing(&cobra.Command{
+	remove := a.proposingAt(&cobra.Command{
 		Use:     "remove NAME...",
 		Short:   "Propose retiring admins",
 		Example: "  qmesh admin remove admin4 --key admin1.key",
 		Args:    operands("NAME..."),
-	}, func(r *roster.Roster, names []string) (c roster.Change, err error) {
+	}, func(s *sitting, r *roster.Roster, names []string) (c roster.Change, err error) {
+		s.force = force
 		c.DropAdmins, err = findAdmins(r.Authority(), names)
 		return c, err
 	})
+	for _, cmd := range []*cobra.Command{add, remove} {
+		cmd.Flags().BoolVar(&force, "force", false, "let a large step close today's quorum even if a site is cut off")
+	}
 	list := a.listCommand("admin", func(r *roster.Roster) (rows []keyRow, footer string) {
 		auth := r.Authority()
 		for _, admin := range auth.Admins {
@@ -185,6 +191,9 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	}
 	if c.Format != 0 {
 		if err := s.checkReaders(ctx, c.Format, proposer); err != nil {
+			return err
+		}
+		if err := s.checkSwitchCloses(ctx, c, proposer); err != nil {
 			return err
 		}
 	}

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 )
 
 func (a *app) closeCommand() *cobra.Command {
@@ -21,6 +24,7 @@ func (a *app) closeCommand() *cobra.Command {
 		Short: "Propose ending the former admins' power to remove devices",
 		Long: `After a change of the admins or their quorum, the former quorum can still remove
 devices, because a site that was cut off may have obeyed it. This ends that power.
+So does any other change that is proposed once every site knows today's admins.
 
 It is refused until every voucher has answered that it holds the change, and every
 complete removal is logged. If you force it, a removal that the former quorum
@@ -38,15 +42,15 @@ completed at a cut-off site is in force only there, until today's admins approve
 			case force:
 				return c, nil
 			}
-			return c, s.checkSitesKnowTheAdmins(ctx)
+			return c, s.checkSitesKnowTheAdmins(ctx, "add --force")
 		})
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "close even if a site is cut off, as after the theft of retired admins' keys")
 	return cmd
 }
 
-// checkSitesKnowTheAdmins refuses a closing that could leave a removal in force at some sites only.
-func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context) error {
+// checkSitesKnowTheAdmins refuses a closing that could leave a removal in force at some sites only. Otherwise says how to close all the same.
+func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context, otherwise string) error {
 	if !s.connected() {
 		return withNext(errors.New("closing needs a check that every site knows today's admins"), "start the daemon with 'qmesh up'")
 	}
@@ -71,7 +75,76 @@ func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context) error {
 		behind = append(behind, r.Label(key))
 	}
 	if slices.Sort(behind); len(behind) > 0 {
-		return withNext(fmt.Errorf("these vouchers did not answer that they know today's admins: %s", someOf(behind, 20)), "wait until they are back, or add --force")
+		return withNext(fmt.Errorf("these vouchers did not answer that they know today's admins: %s", someOf(behind, 20)), "wait until they are back, or %s", otherwise)
 	}
 	return nil
+}
+
+// mostCalled is the most daemons that a command asks one by one whether they know today's admins.
+const mostCalled = 256
+
+// withClosing keeps the rule that a former quorum ends when every site knows its successor. It adds to a new
+// change either that closing, if it is due, or the word that the change is to close nothing while a site is dark.
+func (s *sitting) withClosing(ctx context.Context, c roster.Change) (_ roster.Change, amended bool, err error) {
+	outgrown := s.view.Outgrows(c)
+	if len(outgrown) > 0 && s.ledger.Roster().CheckFormat(&roster.Change{KeepOpen: outgrown}) != nil {
+		if s.connected() && !s.force { // this log cannot keep them open
+			s.notef("This change closes today's admins' authority, as 'qmesh admin close' does.")
+			err = s.checkSitesKnowTheAdmins(ctx, "add --force")
+		}
+		return c, false, err
+	}
+	// No removal waits for a roll call.
+	due := signer.FormerPower(s.ledger) != "" && !c.Close && len(c.Remove) == 0
+	switch {
+	case !due && len(outgrown) == 0:
+		return c, false, nil
+	case s.everySiteIsLevel(ctx, len(outgrown) == 0):
+		c.Close = c.Close || due
+		return c, due, nil
+	case !s.force:
+		c.KeepOpen = outgrown
+	}
+	return c, len(c.KeepOpen) > 0, nil
+}
+
+// everySiteIsLevel reports whether every daemon answers that it holds this device's log. Some laptop is always off, so if
+// patient, the vouchers are enough once today's admins have served for a lease: a device that has missed them has lapsed by then.
+func (s *sitting) everySiteIsLevel(ctx context.Context, patient bool) bool {
+	here, err := s.svc.Status(ctx)
+	if err != nil {
+		return false
+	}
+	var others []wire.Key
+	for m := range s.ledger.Roster().Members() {
+		if !m.Phone() && m.Key != here.Key {
+			others = append(others, m.Key)
+		}
+		if len(others) > mostCalled {
+			break
+		}
+	}
+	switch {
+	case len(others) == 0:
+		return len(here.Barred) == 0
+	case !s.connected():
+		return false
+	case patient && s.adminsHaveServedALease(ctx):
+		others = nil
+	case len(others) > mostCalled:
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, linkPatience)
+	defer cancel()
+	level, err := s.svc.Level(ctx, others)
+	return err == nil && len(level) == len(others) && s.checkSitesKnowTheAdmins(ctx, "") == nil
+}
+
+func (s *sitting) adminsHaveServedALease(ctx context.Context) bool {
+	entries, err := s.svc.Log(ctx, api.LogQuery{From: s.ledger.Head().AdminsEntry().Position, Limit: 1})
+	if err != nil || len(entries) == 0 {
+		return false
+	}
+	since := cmp.Or(entries[0].Accepted, entries[0].Time)
+	return !since.IsZero() && time.Since(since) > s.ledger.Roster().Authority().Lease
 }

@@ -29,31 +29,53 @@ func (a *app) formatCommand() *cobra.Command {
 		if err != nil || format == 0 {
 			return usagef("%.40q is not the number of a format, such as %d", args[0], roster.LatestFormat)
 		}
+		s.force = force
 		return s.proposeBuilt(ctx, func(r *roster.Roster) (c roster.Change, err error) {
 			if c.Format = format; format > r.Format() {
 				c.Remove, err = s.forgottenTunnels(ctx, r)
 			}
-			closes := r.Format() < chain.CertificateFormat && format >= chain.CertificateFormat && len(s.ledger.Authorities()) > 1
-			if err == nil && closes && !force {
-				s.notef("The switch closes the former admins' authority, as 'qmesh admin close' does.")
-				err = s.checkSitesKnowTheAdmins(ctx)
-			}
 			return c, err
 		})
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "switch even if a site is cut off, where a removal by former admins then stands alone")
+	cmd.Flags().BoolVar(&force, "force", false, "switch even if a site is cut off, where a removal by former admins then stands alone, or if the early history is lost")
 	return cmd
 }
+
+// checkSwitchCloses refuses a switch that would close a former quorum while a site is dark. An approver asks only
+// about a change of admins that the proposer cannot have checked, and with no daemon relies on the others.
+func (s *sitting) checkSwitchCloses(ctx context.Context, c roster.Change, proposer bool) error {
+	if s.force || s.ledger.Roster().Format() >= chain.CertificateFormat || c.Format < chain.CertificateFormat || !s.connected() {
+		return nil
+	}
+	checked := c.Base
+	if proposer {
+		checked = 0
+	}
+	if !s.view.AdminsChangeAfter(checked) {
+		return nil
+	}
+	s.notef("The switch closes the former admins' authority, as 'qmesh admin close' does.")
+	if proposer {
+		return s.checkSitesKnowTheAdmins(ctx, "add --force")
+	}
+	return s.checkSitesKnowTheAdmins(ctx, fmt.Sprintf("approve it with 'qmesh set format %d --force'", c.Format))
+}
+
+// tunnelsBarredIn is the first format whose switch has always done the work of forgottenTunnels.
+const tunnelsBarredIn = 3
 
 // forgottenTunnels returns what the switch must remove so that no WireGuard key returns. Format 1
 // kept only the device key of a removed daemon, and the other is in the entry that added it.
 func (s *sitting) forgottenTunnels(ctx context.Context, r *roster.Roster) (keys []wire.Key, err error) {
-	if s.ledger.FirstFormat() > 1 || r.Removals().Count == 0 {
+	if s.ledger.FirstFormat() > 1 || r.Format() >= tunnelsBarredIn || r.Removals().Count == 0 {
 		return nil, nil
 	}
 	data, err := s.svc.Export(ctx, api.History)
-	if err != nil {
-		return nil, withNext(fmt.Errorf("the switch bars the WireGuard keys of removed devices, which are in the whole history: %w", err), "propose it at a voucher")
+	if err != nil && s.force {
+		s.notef("WARNING: without the early history the switch cannot bar the WireGuard keys of the devices removed so far. Enrol no phone with a key that it brings along from one.")
+		return nil, nil //nolint:nilerr // the owner has chosen to do without
+	} else if err != nil {
+		return nil, withNext(fmt.Errorf("the switch bars the WireGuard keys of removed devices, which are in the whole history: %w", err), "propose it at a voucher, or add --force if none holds that history")
 	}
 	history, err := chain.DecodeBundle(data)
 	if err != nil {

@@ -41,6 +41,8 @@ type sitting struct {
 	view *signer.Session
 	// destroyed is the flag that destroyedFlag adds.
 	destroyed bool
+	// force is the owner's word that a former quorum is to be closed even if a site is cut off.
+	force bool
 	// wantLog is the start of the id of the log that the owner means, if they said.
 	wantLog string
 	// reason goes into the change that the sitting proposes.
@@ -196,6 +198,16 @@ func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, er
 		return item, err
 	} else if err != nil {
 		return item, withNext(err, "nothing was signed")
+	}
+	if isNew := item.Stage == ""; isNew && !p.Reseat && !s.delegated() {
+		var amended bool
+		p.Change, amended, err = s.withClosing(ctx, p.Change)
+		if amended {
+			item, err = s.prepare(p)
+		}
+		if err != nil {
+			return item, err
+		}
 	}
 	return item, s.checkVouchers(ctx, item, true)
 }

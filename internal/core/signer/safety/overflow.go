@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 )
 
 // Changes that raced may together be too large for one entry. An opener then carries the first of them, and leaves the
@@ -60,4 +61,17 @@ func (s *Signer) deferred(c *candidate) ([]wire.Hash, error) {
 		}
 	}
 	return lists.Without(left, order[:last+1]), nil
+}
+
+// awaitsItsStep reports whether a thaw may leave a change of admins to a later entry, because it would be logged to no effect in this one.
+func (s *Signer) awaitsItsStep(c *candidate, change *roster.Change, id wire.Hash) bool {
+	if len(c.Header.Convicts) == 0 || !s.signedByQuorum(id) {
+		return false
+	}
+	for i := range c.Changes {
+		if c.Changes[i].TouchesAdmins() && chain.Crowded(c.parent.Roster, c.Changes[:i+1], *change) {
+			return true
+		}
+	}
+	return false
 }

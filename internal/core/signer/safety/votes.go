@@ -163,7 +163,7 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			// The entries that would tell a change's fate may be gone with the vouchers. R2 then judges it.
 			fate := s.Ledger.Fate(id, change.Base, c.parent.Hash)
 			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
-			kept = kept || slices.Contains(deferred, id)
+			kept = kept || slices.Contains(deferred, id) || s.awaitsItsStep(c, change, id)
 			// Denials by later admins prove nothing about a quorum of earlier ones.
 			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
 			// A removal's order bites anyway, and is logged next.

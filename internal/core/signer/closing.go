@@ -1,0 +1,37 @@
+package signer
+
+import (
+	"math"
+	"slices"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
+	"qmesh/internal/core/roster"
+)
+
+// Outgrows returns the positions of the open authorities that a change would close by growth or retirements.
+// It leaves out a sole admin's, who signs that change too, and so brings along any removal that it has completed.
+func (s *Session) Outgrows(c roster.Change) (positions []uint64) {
+	if len(c.AddAdmins)+len(c.DropAdmins) == 0 || s.Head.Header.Format < chain.CertificateFormat {
+		return nil
+	}
+	beside := plain(inOrder(changesOf(others(s.Beside(), &c, (*roster.Change).TouchesAdmins))))
+	after := s.Tip.Roster
+	for _, step := range append(beside, c, roster.Change{Seat: true}) {
+		after, _ = after.Apply(step)
+	}
+	open := s.Ledger.Judges().Open
+	left := removal.Open(append([]*removal.Authority{removal.Installed(math.MaxUint64, after.Authority())}, open...), 0, after.KeptOpen()...)
+	for _, a := range open {
+		if a.K > 1 && !slices.Contains(left, a) {
+			positions = append(positions, a.Position)
+		}
+	}
+	return positions
+}
+
+// AdminsChangeAfter reports whether the admins have changed since a position, or a change of them waits.
+func (s *Session) AdminsChangeAfter(position uint64) bool {
+	touches := func(item Item) bool { return new(item.Change()).TouchesAdmins() }
+	return s.Head.AdminsEntry().Position > position || slices.ContainsFunc(s.Survey().Waiting, touches)
+}
