@@ -35,6 +35,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [hearing-first](hearing-first.md) | What may a device trust when it starts, wakes or comes from a backup? |
 | [withdrawals](withdrawals.md) | How is a signature taken back, when a completed order must stand? |
 | [signing-what-was-heard](signing-what-was-heard.md) | How does a withdrawal hold on a device that has not heard of it? |
+| [closing-a-former-quorum](closing-a-former-quorum.md) | When does a former quorum lose its power to remove? |
 | [outdated-removals](outdated-removals.md) | How do the admins hear of a removal that only one site obeys? |
 | [removal-certificates](removal-certificates.md) | How does every device judge a removal alike, whichever admins it knows? |
 | [changing-admins](changing-admins.md) | How are admins replaced without raising the quorum, or leaving power with retired keys? |

@@ -7,9 +7,14 @@
 - **Cost.** Such a thaw cannot be signed at a cut-off site, or proposed with no daemon. Asking takes 3 s if a voucher is silent, and a removal that an admin signs in the same command waits for it.
 - **Test.** `TestAThawWaitsForAReseatIfItWouldRivalASavedEntry` in `internal/core/signer`, and `admin_thaw_reseat.txtar` in the commands' scripts.
 
+## A thaw on the saved entry
+
+An independent tester (a model) of the whole mesh lost the voucher after the last check. The last way out below is now built: a thaw extends the saved entry, and accounts for every entry above the lock.
+`TestAReseatFollowsAThawOverAnOrdinarySavedEntry` and `TestAThawOnASavedEntryCarriesItsHiddenRival` show both halves.
+
 ## Still open
 
-The two entries can still both be saved: if the vouchers are lost after the last check, if the approvers have no daemon, if a phone signs an earlier approval again along with a removal,
+A saved authority entry needs its own seal, which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon, if a phone signs an earlier approval again along with a removal,
 or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed, on paper:
 
 | way out | why not |
@@ -17,4 +22,4 @@ or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouch
 | Let `--vouchers-destroyed` follow the thaw, which carries all of the other entry's changes | The lost vouchers may have sealed the other entry just before the freeze. A device that accepted it would be on a fork, though nobody lied |
 | Ask the surviving vouchers whether they committed | Ruling out a seal takes more than V−Q of them. Only a set of two leaves that many, and it would need a new, durable promise never to commit |
 | Draft the thaw on the saved entry | It frees no mesh that is stuck. And the thaw would not list a rival in that entry's slot, whose change is lost once the double-signer is retired |
-| The same, and have the thaw list every entry above the lock | The best that is left, and not built. A rival that was saved first would land behind the saved entry. And a saved change of admins must be accepted before any child is signed (A5), which a freeze forbids, so there the thaw stays a rival |
+| The same, and have the thaw list every entry above the lock | Built. A rival that was saved first would land behind the saved entry. And a saved change of admins must be accepted before any child is signed (A5), which a freeze forbids, so there the thaw stays a rival |

@@ -96,3 +96,13 @@ func TestApprovingAllLeavesOutARemovalThatHasComeToLeaveTooFewVouchers(t *testin
 		t.Fatalf("want one voucher of the two removed\n%s", w)
 	}
 }
+
+func TestAClosingDoesNotJoinOneThatClosesLess(t *testing.T) {
+	w := newWorld(t, 10, 0)
+	w.land(w.retiring(10), 1, 2, 3, 4, 5, 6)
+	w.propose(8, w.mesh, roster.Change{Close: true})
+	w.land(w.retiring(9), 1, 2, 3, 4, 5)
+	if w.land(roster.Change{Close: true}, 1, 2, 3, 4, 5); signer.FormerPower(w.mesh) != "" {
+		t.Fatal(signer.FormerPower(w.mesh))
+	}
+}

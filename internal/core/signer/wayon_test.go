@@ -73,7 +73,7 @@ func (w *world) bulky(name string) roster.Change {
 	return c
 }
 
-func TestCrossedChangesThatFitNoOneEntryAllLandInOrder(t *testing.T) {
+func TestCrossedChangesThatFitNoOneEntryAllLand(t *testing.T) {
 	w := newWorld(t, 3, 0)
 	var sites []*chain.Ledger
 	for admin := 1; admin <= 3; admin++ {

@@ -21,7 +21,8 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 }
 
 func TestBesideThePreviousRelease(t *testing.T) {
-	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar", "testdata/switch-closes.txtar", "testdata/going-back.txtar")
+	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar", "testdata/switch-closes.txtar",
+		"testdata/switch-behind-admins.txtar", "testdata/going-back.txtar")
 }
 
 // besideRelease gives a release's program a name, for scripts that run it as well as this one.
