@@ -157,20 +157,3 @@ func (r *Replica) reviewLists() {
 	}
 	r.lists = next
 }
-
-// askForList draws the whole of what a neighbour has sent abridged. A link loses nothing, so once is enough.
-func (r *Replica) askForList(peer wire.Key, list wire.Hash) {
-	if l := r.link(peer); l != nil && l.askedFor != list {
-		l.askedFor = list
-		r.summarise(l, true)
-	}
-}
-
-// offerOnLinks repeats an abridged order to every neighbour but one, so that each that lacks its list has a peer to ask.
-func (r *Replica) offerOnLinks(body []byte, except wire.Key) {
-	for _, l := range r.links {
-		if l.member && l.peer != except {
-			r.send(l.peer, body)
-		}
-	}
-}

@@ -34,8 +34,9 @@ type comparison struct {
 	heard digest
 	// summarised means that the peer has sent a summary over this link.
 	summarised bool
-	// askedFor is the last list of keys that the peer was asked for.
-	askedFor wire.Hash
+	offer      offer
+	// piecesSent counts those of a checkpoint that the peer has been sent.
+	piecesSent int
 }
 
 // A settlement records that two digests were found to differ, and summaries were
@@ -82,6 +83,9 @@ func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
 	}
 	s := settlement{ours: r.shown(l).digest, theirs: digest(payload), until: r.now.Boot + resettle}
 	l.heard = s.theirs
+	if s.ours == s.theirs {
+		r.proveBars(l)
+	}
 	if r.rest(); s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
 		return nil
 	}
@@ -108,6 +112,9 @@ func (r *Replica) summarise(l *link, reply bool) {
 	if l.member {
 		s := r.summary(l)
 		s.Reply = reply
+		if offSite := r.v.around != nil && !r.near(l.peer); reply && offSite {
+			s.Items = with(s.Items, abridgedItem)
+		}
 		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
 	}
 }
@@ -119,6 +126,9 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 	}
 	if err := r.note(l, s); err != nil || !l.member {
 		return err
+	}
+	if s.Length == r.length() {
+		r.proveBars(l)
 	}
 	held := r.shown(l)
 	// What a peer that is behind announces is pulled only once it has caught up, so it is told to.
@@ -134,7 +144,7 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		r.bill(from, costOfAnswer)
 	}
 	for _, b := range r.urgentBeyond(s.Items, logged) {
-		if !s.Reply { // it only announces something, and will ask for any list that it lacks
+		if !s.Reply || among(s.Items, abridgedItem) { // it will ask for any list that it lacks
 			b = abridge(b)
 		}
 		r.serve(from, Frame(KindUrgent, abridgeFor(b, s.Items).EncodeUrgent()), false)
@@ -151,7 +161,7 @@ func (r *Replica) note(l *link, s summary) error {
 	wasAhead, held := r.ahead(l), r.holdings()
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {
-		if len(l.missing) < maxMissing && !held.has(it) {
+		if len(l.missing) < maxMissing && !held.has(it) && it != abridgedItem {
 			l.missing = append(l.missing, it)
 		}
 	}

@@ -193,6 +193,13 @@ func among(sorted []item, it item) bool {
 	return ok
 }
 
+// with returns some sorted items and one more.
+func with(sorted []item, it item) []item {
+	sorted = sorted[:min(len(sorted), maxItems-1)]
+	i, _ := slices.BinarySearch(sorted, it)
+	return slices.Concat(sorted[:i], []item{it}, sorted[i:])
+}
+
 func exceeds(ours, theirs []item) bool {
 	return slices.ContainsFunc(ours, func(it item) bool { return !among(theirs, it) })
 }

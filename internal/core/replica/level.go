@@ -18,9 +18,13 @@ type levelling struct {
 
 // Level fetches what each of some members holds, with or without a link. It returns those that have shown,
 // at since or later, that they hold nothing more than this device. Poll it, with since the time of the first call.
-func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) (level []wire.Key) {
+func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) []wire.Key {
 	r.begin(now)
 	defer r.finish()
+	return r.level(keys, since)
+}
+
+func (r *Replica) level(keys []wire.Key, since time.Duration) (level []wire.Key) {
 	if r.levelled == nil {
 		r.levelled = map[wire.Key]levelling{}
 	}
@@ -28,8 +32,8 @@ func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) (l
 		switch g := r.levelled[key]; {
 		case g.level && g.levelAt >= since:
 			level = append(level, key)
-		case r.known(key) && now.Boot >= g.askAt:
-			g.askAt = now.Boot + turn/2
+		case r.known(key) && r.now.Boot >= g.askAt:
+			g.askAt = r.now.Boot + turn/2
 			r.levelled[key] = g
 			r.sendDirect(key, r.pullMessage(nil, directBudget))
 		}
@@ -45,5 +49,6 @@ func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 	if asked && whole && !exceeds(theirs.Items, r.holdings().items) {
 		g.level, g.levelAt = true, r.now.Boot
 		r.levelled[from] = g
+		r.v.soon()
 	}
 }

@@ -125,8 +125,7 @@ func (r *Replica) mayBeLight() bool {
 		return false
 	}
 	return lists.Every(r.links, func(l *link) bool {
-		_, near := slices.BinarySearchFunc(around.Nearby, l.peer, wire.Key.Compare)
-		return !l.member || near && l.theirs&asksFull == 0
+		return !l.member || r.near(l.peer) && l.theirs&asksFull == 0
 	})
 }
 

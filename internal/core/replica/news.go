@@ -18,6 +18,10 @@ import (
 // taken although the rest is refused.
 func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	length, frozen := r.length(), r.ledger.Frozen()
+	var wanted []byte
+	if b.Checkpoint != nil {
+		wanted = wire.Encode(r.ledger.Want())
+	}
 	news, err := r.ledger.AddWithin(b, r.budget(from))
 	r.stats.Verified += uint64(news.Verified)
 	r.meter.wasted += news.Wasted
@@ -26,6 +30,7 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	}
 	r.reportProgress()
 	r.follow(from, news, length, frozen)
+	r.keepPiece(from, b.Checkpoint, wanted != nil && !slices.Equal(wanted, wire.Encode(r.ledger.Want())), news)
 	return news, err
 }
 

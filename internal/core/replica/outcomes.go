@@ -22,19 +22,24 @@ type outcomes struct {
 // noteOutcomes reports whether some news holds anything for a light device.
 func (r *Replica) noteOutcomes(news chain.News) bool {
 	o, signed := &r.outcomes, r.signedAgainst(news.Fresh)
-	signed = lists.Filter(signed[:min(len(signed), longList)], r.lightNeedsSignatures) // a long list's first keys stand for the rest
+	nearly := lists.Filter(signed[:min(len(signed), longList)], r.lacksOneSignature) // a long list's first keys stand for the rest
+	signed = append(nearly, lists.Filter(signed, r.bearsOnSuspensions)...)
 	if o.signed = append(o.signed, signed...); o.first == 0 && len(news.Accepted) > 0 {
 		o.first = news.Accepted[0].Header.Position
 	}
 	return len(news.Accepted)+len(signed)+len(news.Fresh.Removals) > 0
 }
 
-// lightNeedsSignatures reports whether the signatures against a key decide its suspension, or lack only the deciding
-// one. A device that has verified those beforehand has one to verify while the order spreads.
-func (r *Replica) lightNeedsSignatures(key wire.Key) bool {
-	if _, suspended := r.suspended[key]; suspended {
-		return true
-	}
+// bearsOnSuspensions reports whether the signatures against a key help to decide who is suspended. One that
+// suspends nobody still uses up its admin's share, and so may release another device.
+func (r *Replica) bearsOnSuspensions(key wire.Key) bool {
+	members := r.ledger.Roster()
+	return members.Quarantine().On() && members.MaySuspend(key) && !r.ledger.Barred(key)
+}
+
+// lacksOneSignature reports whether the signatures against a key lack only the deciding one.
+// A device that has verified those beforehand has one to verify while the order spreads.
+func (r *Replica) lacksOneSignature(key wire.Key) bool {
 	removal, waits := r.ledger.Removal(key)
 	return waits && len(removal.Signers) == removal.Needs-1 && !r.isBarred(key)
 }
@@ -98,7 +103,7 @@ func (r *Replica) nameOutcomes(h *holdings) (items []item) {
 		}
 	}
 	for i, o := range h.pending.Orders {
-		if len(r.suspended) > 0 && slices.ContainsFunc(o.Keys, func(key wire.Key) bool { _, is := r.suspended[key]; return is }) {
+		if slices.ContainsFunc(o.Keys, r.bearsOnSuspensions) {
 			items = append(items, h.orders[i].items...)
 		}
 	}

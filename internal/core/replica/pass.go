@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
@@ -32,6 +33,7 @@ func (r *Replica) Present(now clock.Time, pass Pass) {
 	defer r.finish()
 	r.pass = &pass
 	for _, l := range r.links {
+		l.asked = false // a pull under a dead pass is never answered
 		r.showPass(l)
 	}
 }
@@ -42,15 +44,25 @@ func (r *Replica) showPass(l *link) {
 	}
 }
 
-// Welcome reports whether a neighbour syncs with this device, and nothing that it has offered is still to come.
-func (r *Replica) Welcome() bool {
+// Welcome reports whether a neighbour has synced with this device at since or later, and nothing that it has offered is still to come.
+// Members do not say when a pass stops counting, so only a fresh answer shows that it does. Poll it, with since the time of the first call.
+func (r *Replica) Welcome(now clock.Time, since time.Duration) bool {
+	r.begin(now)
+	defer r.finish()
 	for _, l := range r.links {
-		if l.member && l.summarised && l.length <= r.length() && !r.ahead(l) {
+		switch {
+		case !l.member:
+		case l.answeredAt >= since && !r.ahead(l):
 			return true
+		case l.sentAt < since:
+			r.ask(l, directBudget)
 		}
 	}
 	return false
 }
+
+// HasPass reports whether Present has been called.
+func (r *Replica) HasPass() bool { return r.pass != nil }
 
 func (r *Replica) receivePass(from wire.Key, pass Pass) error {
 	l := r.link(from)

@@ -30,10 +30,10 @@ func TestAPassOpensTheLogOnlyWhileItsAdminServes(t *testing.T) {
 	admin := m.org.Admins[len(m.org.Admins)-1]
 	present(chaintest.Key(9, "outsider"), desk.key)
 	present(admin, g.key)
-	if !desk.Ledger().Empty() || desk.Welcome() {
+	if !desk.Ledger().Empty() || desk.welcome() {
 		t.Fatal("a pass by no admin, or for another device, opened the log")
 	}
-	if present(admin, desk.key); !desk.atHead() || !desk.Welcome() {
+	if present(admin, desk.key); !desk.atHead() || !desk.welcome() {
 		t.Fatal("a good pass did not open the log")
 	}
 	g.take(records(m.org.Append(m.org.Remove(laptop(1, 1)))))
@@ -46,6 +46,20 @@ func TestAPassOpensTheLogOnlyWhileItsAdminServes(t *testing.T) {
 	if m.run(time.Minute, desk.atHead) {
 		t.Error("a retired admin's pass still opens the log")
 	}
+	if desk.welcome() {
+		t.Error("the desk takes a retired admin's pass for good, and so would ask for no other")
+	}
+	if present(m.org.Admins[0], desk.key); !desk.atHead() || !desk.welcome() {
+		t.Error("a new pass did not open the log")
+	}
+}
+
+func (d *device) welcome() bool {
+	since := d.m.now
+	return d.m.run(time.Second, func() bool {
+		defer d.drain()
+		return d.Welcome(d.time(), since)
+	})
 }
 
 func TestAStrangerWithNoAdminsPassAddsNothing(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	pullBudget     = 512 << 10
 	backfillBudget = 32 << 10
 	directBudget   = MaxDirect / 2
+	// A checkpoint's first piece brings the removed keys, and bars none until it is whole. A site's gateway and borders each fetch one.
+	firstPieceBudget = 64 << 10
 	// directItems leaves a direct message room for that budget.
 	directItems = 512
 	// inviteGap bounds the links that are made for answers that do not fit one.
@@ -33,6 +35,8 @@ type request struct {
 	// asked is true from a pull until its answer, and sentAt is when it left.
 	asked  bool
 	sentAt time.Duration
+	// answeredAt is when the last answer came.
+	answeredAt time.Duration
 	// late means that the pull has used up its patience, and others may be asked.
 	late     bool
 	patience time.Duration
@@ -78,6 +82,7 @@ func (r *Replica) pull(peer wire.Key) {
 // that no number of strangers delays a member's news.
 func (r *Replica) fetch() {
 	r.fetchAt = Never
+	r.takeOffers()
 	r.fetchFrom(true)
 	r.fetchFrom(false)
 	if r.hint != (wire.Key{}) && r.due(r.hintAt) {
@@ -119,6 +124,7 @@ func (r *Replica) fetchFrom(members bool) {
 		ahead := r.ahead(l)
 		switch {
 		case !ahead && !backfill, l.asked && !r.due(l.sentAt+abandon):
+		case l.offer.open: // the answer would be one more copy of its list
 		case ahead && r.due(r.pullAt(l)):
 			news = r.sooner(news, l)
 		case !ahead && r.due(l.dryUntil):
@@ -126,8 +132,11 @@ func (r *Replica) fetchFrom(members bool) {
 		}
 	}
 	l, budget := news, pullBudget
-	if l == nil {
+	switch {
+	case l == nil:
 		l, budget = old, backfillBudget
+	case mine > 0 && l.length > mine+maxOutcomes && r.progress.target == 0:
+		budget = firstPieceBudget
 	}
 	if l != nil {
 		r.ask(l, budget)
@@ -197,6 +206,12 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 		r.holdings().packBeyond(&p, m.Holds.Items, proposals && m.Holds.Length <= r.length())
 	}
 	reply := answer{Objects: abridgeFor(r.ledger.Qualify(r.ledger.Legible(p.Bundle)), m.Holds.Items).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
+	if m.Direct && !r.mayBrief(from) {
+		reply.Holds.Items = with(reply.Holds.Items, unbriefedItem)
+	}
+	if l := r.link(from); l != nil && m.Holds.Length < r.length() { // it could not verify them from there
+		l.piecesSent = 0
+	}
 	r.serve(from, Frame(KindAnswer, wire.Encode(reply)), m.Direct)
 	return nil
 }
@@ -253,7 +268,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 // answered ends a pull. Only an answer that was worth waiting for earns a longer wait next time.
 func (q *request) answered(now time.Duration, useful bool) {
 	if q.asked {
-		q.sliced = nil
+		q.sliced, q.answeredAt = nil, now
 		q.asked, q.used = false, q.used+now-q.sentAt
 	}
 	if q.used >= turn {

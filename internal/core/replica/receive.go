@@ -129,7 +129,7 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 	stepAt := r.stepAt
 	news, lacked, err := r.addAbridged(from, b)
 	if lacked != nil {
-		r.askForList(from, *lacked)
+		r.noteOffer(from, *lacked)
 	}
 	if !news.Fresh.Empty() {
 		r.deferWork(stepAt)

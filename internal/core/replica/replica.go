@@ -71,6 +71,9 @@ type Replica struct {
 	puller
 	limits
 	lightness
+	offers
+	pieces                 pieces
+	briefing               briefing
 	held                   holdings
 	barred                 map[wire.Key]struct{} // shared with the view, so replaced and never changed
 	provisional, suspended map[wire.Key]struct{} // likewise
@@ -102,6 +105,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: cfg.Self.Public(), now: now}
 	r.disk, r.hold = cfg.Disk, holdOf(r.self)
 	r.drained, r.synced = cfg.Seq, cfg.Seq
+	r.unlinked, r.briefing.since = map[wire.Key]offer{}, now.Boot
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self, Shared: cfg.Shared})
 	if err = cmp.Or(err, r.readRestoration()); err != nil {
@@ -154,6 +158,7 @@ func (r *Replica) begin(now clock.Time) {
 	stepped := (now.Wall.Round(0).Sub(r.now.Wall) - (now.Boot - r.now.Boot)).Abs() > time.Second
 	r.now = now
 	if woke {
+		r.briefing = briefing{since: now.Boot}
 		r.recheck()
 	}
 	if woke || stepped { // the stored lease follows the wall clock

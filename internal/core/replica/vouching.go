@@ -227,6 +227,8 @@ func (v *vouching) step(now clock.Time) time.Duration {
 	wake = min(wake, v.keeper.Step(now))
 	var is view.View
 	v.keeper.Fill(&is)
+	wake = min(wake, v.r.stepBriefing(is.Syncing))
+	v.r.fillBriefing(&is)
 	if was := &v.published; is.LeaseEnd != was.LeaseEnd || is.Syncing != was.Syncing || is.Slept != was.Slept || is.Origin != was.Origin {
 		v.r.republish()
 	}
@@ -239,6 +241,7 @@ func (v *vouching) fill(out *view.View) {
 		return
 	}
 	v.keeper.Fill(out)
+	v.r.fillBriefing(out)
 	v.published = view.View{LeaseEnd: out.LeaseEnd, Syncing: out.Syncing, Slept: out.Slept, Origin: out.Origin}
 	for _, h := range v.ring.Held() {
 		out.Secrets = append(out.Secrets, view.Secret{Epoch: h.Epoch, Key: h.Secret})

@@ -18,7 +18,7 @@ func (d *Daemon) Introduce(ctx context.Context, encoded []byte) (api.Welcome, er
 	if d.mesh == nil {
 		return api.Welcome{}, api.ErrNotRunning
 	}
-	v, patience := d.View(), time.Duration(0)
+	v, since := d.View(), d.cfg.Clock.Now().Boot
 	w := api.Welcome{Log: d.id.Invitation.Log, Key: v.Self, Waiting: !v.Known(v.Self) && !v.IsBarred(v.Self)}
 	if !w.Waiting {
 		return w, nil
@@ -29,11 +29,10 @@ func (d *Daemon) Introduce(ctx context.Context, encoded []byte) (api.Welcome, er
 			return w, err
 		}
 		d.step(func(r *replica.Replica, now clock.Time) { r.Present(now, pass) })
-		patience = welcomePatience
 	}
-	err := d.poll(ctx, patience, func(r *replica.Replica, _ clock.Time) bool {
-		w.Syncs = r.Welcome()
-		return w.Syncs
+	err := d.poll(ctx, welcomePatience, func(r *replica.Replica, now clock.Time) bool {
+		w.Syncs = r.HasPass() && r.Welcome(now, since)
+		return w.Syncs || !r.HasPass()
 	})
 	return w, err
 }

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// Whoever sends an abridged order offers its list. A device takes up every offer on its LAN at once. Those from beyond it
+// take turns, and the site's gateway goes first, because copies that share an uplink all arrive late.
+
+const (
+	// A device leaves the uplink to its sources on the LAN for siteWait, and for siteStep more for each of them.
+	siteWait, siteStep = 6 * turn, 4 * turn
+	// longestOffer is the longest that an offer waits for others, whose senders may be stalling.
+	longestOffer = 20 * turn
+	// linksStart is how long the links have to bring a list that a member with no link has offered.
+	linksStart = 3 * turn
+)
+
+// abridgedItem, in a summary, asks for orders without their long lists. Release 724c1cf4 takes it for something that it lacks.
+var abridgedItem = itemOf('n', wire.Hash{}, wire.Hash{})
+
+// An offer is the last list that a peer has named and this device lacked. It is open until it is taken up.
+type offer struct {
+	list wire.Hash
+	at   time.Duration
+	open bool
+}
+
+type offers struct {
+	// unlinked holds those of members with no link.
+	unlinked map[wire.Key]offer
+	// drawn is the last link beyond the LAN to be asked. It has until drawnUntil to bring more than drawnBytes.
+	drawn      *link
+	drawnUntil time.Duration
+	drawnBytes uint64
+}
+
+// offerOnLinks repeats an abridged order to every neighbour but one, so that each that lacks its list has a peer to ask.
+func (r *Replica) offerOnLinks(body []byte, except wire.Key) {
+	for _, l := range r.links {
+		if l.member && l.peer != except {
+			r.send(l.peer, body)
+		}
+	}
+}
+
+// noteOffer follows an order whose list is not held. A link loses nothing, so its peer is asked once for each list.
+func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
+	o := offer{list: list, at: r.now.Boot, open: true}
+	switch l := r.link(peer); {
+	case l == nil && !r.unlinked[peer].open:
+		r.unlinked[peer] = o
+	case l != nil && !l.offer.open && l.offer.list != list:
+		l.offer = o
+	}
+	r.takeOffers()
+}
+
+// takeOffers asks for the lists whose turn has come.
+func (r *Replica) takeOffers() {
+	for _, l := range r.links {
+		if !l.offer.open || !r.near(l.peer) && !r.mayCrossUplink(l.offer) {
+			continue
+		}
+		if !r.near(l.peer) {
+			r.drawn, r.drawnUntil = l, r.now.Boot+2*turn
+			r.drawnBytes, _ = r.arriving(l)
+		}
+		s := r.summary(l)
+		l.offer.open, s.Reply = false, true
+		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
+	}
+	if len(r.unlinked) > 0 {
+		r.inviteOfferers()
+	}
+}
+
+func (r *Replica) mayCrossUplink(o offer) bool {
+	if r.due(o.at + longestOffer) {
+		return true
+	}
+	if around := r.v.around; around != nil && !r.ledger.Roster().Authority().IsVoucher(r.self) {
+		before := len(lists.Filter(around.Sources, r.near))
+		if before > 0 && !r.due(o.at+siteWait+time.Duration(before)*siteStep) {
+			return false
+		}
+	}
+	return !r.drawing()
+}
+
+// drawing reports whether the last list that was asked for may still be on its way.
+func (r *Replica) drawing() bool {
+	if r.drawn != nil && r.now.Boot >= r.drawnUntil {
+		arrived, midway := r.arriving(r.drawn)
+		if !midway || arrived < r.drawnBytes+leastFlow {
+			r.drawn = nil
+		}
+		r.drawnUntil, r.drawnBytes = r.now.Boot+flowTurn, arrived
+	}
+	return r.drawn != nil && !r.due(r.drawnUntil)
+}
+
+// inviteOfferers links to the members whose lists no link has brought.
+func (r *Replica) inviteOfferers() {
+	linkedOffSite := slices.ContainsFunc(r.links, func(l *link) bool { return l.member && !r.near(l.peer) })
+	for _, peer := range slices.SortedFunc(maps.Keys(r.unlinked), wire.Key.Compare) {
+		o := r.unlinked[peer]
+		switch linksMayBringIt := linkedOffSite || r.near(peer); {
+		case r.lists[o.list].keys != nil:
+		case linksMayBringIt && (!r.due(o.at+linksStart+r.hold) || !r.near(peer) && !r.mayCrossUplink(o)):
+			continue
+		default:
+			r.next.Invites = append(r.next.Invites, peer)
+		}
+		delete(r.unlinked, peer)
+	}
+}
+
+// near reports whether a peer is on this device's LAN.
+func (r *Replica) near(peer wire.Key) bool {
+	if r.v.around == nil {
+		return false
+	}
+	_, near := slices.BinarySearchFunc(r.v.around.Nearby, peer, wire.Key.Compare)
+	return near
+}

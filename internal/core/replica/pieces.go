@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// A checkpoint's first pieces bar keys long before its last has crossed a thin uplink, and no order comes with them.
+// So the pieces are the proof. A device passes them on to each neighbour at its own head, which verifies them as it did.
+
+// pieces holds what has come of a checkpoint, in order. The first proving of them show all that it has barred.
+type pieces struct {
+	taken   []*chain.Checkpoint
+	proving int
+}
+
+// keepPiece follows the adding of a bundle whose checkpoint, if any, is c. advanced says that c brought something new.
+func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, news chain.News) {
+	p := &r.pieces
+	if r.progress.target == 0 && p.taken != nil {
+		*p = pieces{}
+		for _, l := range r.links {
+			l.piecesSent = 0
+		}
+	}
+	if r.progress.target == 0 || !advanced || r.ledger.Empty() {
+		return
+	}
+	p.taken = append(p.taken, c)
+	barredBeforeRestart := p.proving == 0 && c.Head != nil && len(r.ledger.BarredKeys()) > len(r.ledger.Unlogged())
+	if len(news.Barred) == 0 && !barredBeforeRestart {
+		return
+	}
+	p.proving = len(p.taken)
+	for _, l := range r.links {
+		if l.peer != from && l.length <= r.length() { // a follower does not report each entry that it is pushed
+			r.proveBars(l)
+		}
+	}
+}
+
+// proveBars sends a neighbour the pieces that it has not had.
+func (r *Replica) proveBars(l *link) {
+	for ; l.member && l.piecesSent < r.pieces.proving; l.piecesSent++ {
+		r.push(l, r.pushMessage(chain.Bundle{Checkpoint: r.pieces.taken[l.piecesSent]}), MaxMessage)
+	}
+}
