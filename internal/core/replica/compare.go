@@ -35,6 +35,8 @@ type comparison struct {
 	// summarised means that the peer has sent a summary over this link.
 	summarised bool
 	offer      offer
+	// bulk is open while the peer's summaries hold bulkItem.
+	bulk offer
 	// piecesSent counts those of a checkpoint that the peer has been sent.
 	piecesSent int
 }
@@ -104,6 +106,9 @@ func (r *Replica) summary(l *link) summary {
 	if l == nil || l.member {
 		s.Items = r.shown(l).items
 	}
+	if l != nil && l.member && len(r.lists) > 0 {
+		s.Items = with(s.Items, bulkItem)
+	}
 	s.Follow = l != nil && l.following
 	return s
 }
@@ -112,7 +117,7 @@ func (r *Replica) summarise(l *link, reply bool) {
 	if l.member {
 		s := r.summary(l)
 		s.Reply = reply
-		if offSite := r.v.around != nil && !r.near(l.peer); reply && offSite {
+		if reply && r.offSite(l) {
 			s.Items = with(s.Items, abridgedItem)
 		}
 		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
@@ -161,9 +166,12 @@ func (r *Replica) note(l *link, s summary) error {
 	wasAhead, held := r.ahead(l), r.holdings()
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {
-		if len(l.missing) < maxMissing && !held.has(it) && it != abridgedItem {
+		if len(l.missing) < maxMissing && !held.has(it) && it != abridgedItem && it != bulkItem {
 			l.missing = append(l.missing, it)
 		}
+	}
+	if bulk := among(s.Items, bulkItem); bulk != l.bulk.open {
+		l.bulk = offer{at: r.now.Boot, open: bulk}
 	}
 	if !wasAhead && l.summarised && !l.following {
 		l.notBefore = r.now.Boot + grace

@@ -24,6 +24,9 @@ const (
 // abridgedItem, in a summary, asks for orders without their long lists. Release 724c1cf4 takes it for something that it lacks.
 var abridgedItem = itemOf('n', wire.Hash{}, wire.Hash{})
 
+// bulkItem, in a summary, says that its sender has lately held a long list.
+var bulkItem = itemOf('k', wire.Hash{}, wire.Hash{})
+
 // An offer is the last list that a peer has named and this device lacked. It is open until it is taken up.
 type offer struct {
 	list wire.Hash
@@ -57,6 +60,9 @@ func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
 		r.unlinked[peer] = o
 	case l != nil && !l.offer.open && l.offer.list != list:
 		l.offer = o
+		if !l.bulk.open {
+			l.bulk = o
+		}
 	}
 	r.takeOffers()
 }
@@ -68,8 +74,7 @@ func (r *Replica) takeOffers() {
 			continue
 		}
 		if !r.near(l.peer) {
-			r.drawn, r.drawnUntil = l, r.now.Boot+2*turn
-			r.drawnBytes, _ = r.arriving(l)
+			r.draw(l)
 		}
 		s := r.summary(l)
 		l.offer.open, s.Reply = false, true
@@ -79,6 +84,19 @@ func (r *Replica) takeOffers() {
 		r.inviteOfferers()
 	}
 }
+
+func (r *Replica) draw(l *link) {
+	r.drawn, r.drawnUntil = l, r.now.Boot+siteWait
+	r.drawnBytes, _ = r.arriving(l)
+}
+
+// bringsList reports whether a pull would bring a long list over the uplink, in its entry or its order. It then takes its turn with the offers.
+func (r *Replica) bringsList(l *link) bool {
+	return l.bulk.open && len(r.lists) == 0 && r.offSite(l)
+}
+
+// offSite reports whether a link is known to leave this device's LAN.
+func (r *Replica) offSite(l *link) bool { return r.v.around != nil && !r.near(l.peer) }
 
 func (r *Replica) mayCrossUplink(o offer) bool {
 	if r.due(o.at + longestOffer) {

@@ -125,6 +125,7 @@ func (r *Replica) fetchFrom(members bool) {
 		switch {
 		case !ahead && !backfill, l.asked && !r.due(l.sentAt+abandon):
 		case l.offer.open: // the answer would be one more copy of its list
+		case ahead && r.bringsList(l) && !r.mayCrossUplink(l.bulk):
 		case ahead && r.due(r.pullAt(l)):
 			news = r.sooner(news, l)
 		case !ahead && r.due(l.dryUntil):
@@ -146,6 +147,9 @@ func (r *Replica) fetchFrom(members bool) {
 
 func (r *Replica) ask(l *link, budget int) {
 	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
+	if r.bringsList(l) {
+		r.draw(l)
+	}
 	arrived, _ := r.arriving(l)
 	l.flow = flow{began: arrived, arrived: arrived}
 	r.send(l.peer, r.pullMessage(l, budget))
@@ -252,6 +256,9 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 			r.hint, r.hintAt = from, r.now.Boot
 		}
 		return err
+	}
+	if r.drawn == l {
+		r.drawn = nil
 	}
 	l.unsure = false
 	malformed := r.note(l, m.Holds)

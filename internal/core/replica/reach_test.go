@@ -94,7 +94,7 @@ func TestABorderFetchesALongListThatItsGatewayWithholds(t *testing.T) {
 	}
 	keys, barred := s.crowd()
 	s.hub.take(s.org.Removal(keys, s.org.Admins[:5]...))
-	s.await("all bar the keys", 11*time.Second, every(barred, s.devices...))
+	s.await("all bar the keys", 11*time.Second, every(barred, s.border, s.upper, s.lower))
 }
 
 func TestALongListIsFetchedFromAMemberWithNoLink(t *testing.T) {

@@ -229,7 +229,11 @@ func (n *Node) chooseAsDevice() {
 	for _, p := range lower[min(2-here, len(lower)):] {
 		p.linkable = false // two links on the LAN carry the log, and checks carry orders
 	}
-	n.sources, n.rank = n.sources[:here], len(lower)
+	n.rank = len(lower)
+	if slices.ContainsFunc(n.sources, func(p *peer) bool { return p.older }) {
+		n.rank = n.takeUpgraded(links)
+	}
+	lower, n.sources = slices.Clone(n.sources[here:]), n.sources[:here]
 	standInAt := n.standInAt
 	n.standInAt = 0
 	switch {
@@ -246,6 +250,22 @@ func (n *Node) chooseAsDevice() {
 		n.takeHubs(n.order, n.m())
 	}
 	n.sources = append(n.sources, lower...)
+}
+
+// takeUpgraded takes lower neighbours until some number of them read all that this device does, and returns how many do.
+// One of an earlier release still answers checks once the log has left it behind, and passes nothing on.
+func (n *Node) takeUpgraded(wanted int) (found int) {
+	for i := 0; i < len(n.lower) && found < wanted; i++ {
+		p := n.peer(n.lower[i])
+		linkable := p.linkable
+		n.take(source, n.lower[i:i+1], 1)
+		if !p.silent && !p.older {
+			found++
+			linkable = linkable || found <= 2
+		}
+		p.linkable = linkable
+	}
+	return found
 }
 
 // mustStandIn reports whether a device with enough lower neighbours has to be a border all the same. Tunnels enter and leave by

@@ -126,6 +126,7 @@ func (n *Node) agreement() map[wire.Key]bool {
 // consulted takes either half of a check. Even a replay shows what its sender had barred, and no bar is ever lifted.
 func (n *Node) consulted(from wire.Key, m Message) {
 	if !among(n.partners, from) {
+		n.rollAnswered(from, m)
 		return
 	}
 	if m.Digest == n.digest() {

@@ -70,6 +70,8 @@ type Message struct {
 	Digest Digest
 	// Congestion is that of the sender's uplink.
 	Congestion Congestion
+	// Format is the latest format of the log that the sender reads. Releases up to 724c1cf4 give 0.
+	Format uint8
 	// Full asks the receiver to prefer other hubs.
 	Full bool
 	// Silent has a bit for each voucher of the log, set if it is a hub that the receiver should look for.
@@ -77,7 +79,7 @@ type Message struct {
 	Silent []byte
 }
 
-// A check holds its kind, a zero, Full, the congestion, the flags, the nonce and the digest, and then Silent.
+// A check holds its kind, Format, Full, the congestion, the flags, the nonce and the digest, and then Silent.
 const checkSize = 1 + 3 + 1 + 4 + 8
 
 // Size is the length of Encode's result.
@@ -92,7 +94,7 @@ func (m Message) Size() int {
 func (m Message) Encode() []byte {
 	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
 	if m.Kind >= Ask {
-		b = binary.BigEndian.AppendUint32(append(b, 0, 0, byte(m.Congestion), byte(m.Flags)), m.Nonce)
+		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags)), m.Nonce)
 		if m.Full {
 			b[2] = 1
 		}
@@ -118,6 +120,7 @@ func Decode(b []byte) (Message, error) {
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
 	case check && len(b) >= checkSize:
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3]), binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
+		m.Format = rest[0]
 		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), worstCongestion), b[checkSize:]
 	case list && len(rest)%len(Name{}) == 0:
 		for name := range slices.Chunk(rest, len(Name{})) {

@@ -80,6 +80,7 @@ type Node struct {
 	looking
 	consulting
 	news
+	roll   roll
 	uplink gauge
 	// callers counts the followers that a hub has room for.
 	callers int
@@ -94,6 +95,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
 	n.out.Wake, n.touchedAt, n.strandedAt, n.toVisit = now, now, pace.Never, map[wire.Key]time.Duration{}
 	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
+	n.roll.digest = n.digest()
 	return n
 }
 
@@ -142,6 +144,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.judge()
 	n.look()
 	n.beginFlood()
+	n.callRoll()
 	n.peers = slices.DeleteFunc(n.peers, n.forget)
 	for _, p := range n.peers {
 		n.tend(p)

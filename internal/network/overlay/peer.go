@@ -86,6 +86,8 @@ type peer struct {
 	// surplus is set if this hub had no room when it began to follow. fullUntil is set if it still says so of this device at leaveAt.
 	surplus            bool
 	leaveAt, fullUntil time.Duration
+	// older is set if it reads fewer formats than this device.
+	older bool
 	// readsLoad is unset for release 58bc3ff, which drops a check that tells of load.
 	readsLoad bool
 }

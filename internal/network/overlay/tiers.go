@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/network/timing"
 )
 
@@ -104,8 +105,9 @@ func (n *Node) findAbove() (above []*peer) {
 // takeTiers notes what an answer says of them.
 func (n *Node) takeTiers(p *peer, m Message) {
 	flat, noGateway := m.Flags&Tiered == 0, m.Flags&NoGateway != 0
-	if told := m.Digest != 0; told && (flat != p.flat || noGateway != p.noGateway) {
-		p.flat, p.noGateway = flat, noGateway
+	older := m.Format < roster.MaxFormat
+	if told := m.Digest != 0; told && (flat != p.flat || noGateway != p.noGateway || older != p.older) {
+		p.flat, p.noGateway, p.older = flat, noGateway, older
 		n.rechoose()
 	}
 }

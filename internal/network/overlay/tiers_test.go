@@ -128,6 +128,33 @@ func TestADeviceWhoseSourcesAllLieHearsFromItsGateway(t *testing.T) {
 	w.wantBarred(order, timing.IdleCheck+time.Second, d)
 }
 
+func TestADeviceOfALargeSiteWhoseSourcesAllLieHearsInTime(t *testing.T) {
+	w, _ := campus(t, 500)
+	d := w.plain(8)
+	for _, p := range d.sources {
+		w.byKey[p.key].lying = true
+	}
+	for range 2 { // the second comes just after any routine check that brought the first
+		w.wantBarred(w.sites[0][0].sign(), Promise-5*time.Second, d)
+	}
+}
+
+func TestUpgradedDevicesDoNotCountOnThoseThatTheLogHasLeftBehind(t *testing.T) {
+	w, site := campus(t, 20)
+	keys := sortedKeys(site[1:])
+	old := append(keys[:12:12], site[0].key)
+	w.forge = func(from *device, m *Message) {
+		if slices.Contains(old, from.key) {
+			m.Format = 0
+		}
+	}
+	w.pass(time.Minute)
+	for _, key := range old {
+		w.byKey[key].lying = true
+	}
+	w.wantBarred(w.sites[0][0].sign(), time.Second, w.byKey[keys[12]], w.byKey[keys[len(keys)-1]])
+}
+
 func TestADeviceThatIsIsolatedFromItsNeighboursHearsFromItsGateway(t *testing.T) {
 	w, site := campus(t, 300)
 	d := w.plain(8)

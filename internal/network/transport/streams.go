@@ -15,14 +15,12 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-const maxAccepted = 2048
-
 type streams struct {
 	open concurrent[uint64, *stream]
 	// cancels ends each connection, and each dial.
 	cancels  concurrent[route.Hop, *context.CancelFunc]
 	serial   atomic.Uint64
-	accepted atomic.Int64
+	accepted places
 }
 
 func (all *streams) send(to route.Hop, packets ...[]byte) {
@@ -100,16 +98,22 @@ func (m *Mux) accept(l net.Listener) {
 		}
 		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
-		if m.streams.accepted.Load() >= maxAccepted || !m.admit(route.Hop{Addr: remote}, false) {
+		p := &place{conn: conn, source: sourceOf(remote.Addr())}
+		if !m.admit(route.Hop{Addr: remote}, false) || !m.streams.accepted.take(p, m.isMembers) {
 			conn.Close()
 			continue
 		}
-		m.streams.accepted.Add(1)
 		m.workers.Go(func() {
-			defer m.streams.accepted.Add(-1)
-			m.serve(tls.Server(&corked{Conn: conn}, m.tls), remote, func(route.Hop) {})
+			defer m.streams.accepted.free(p)
+			m.serve(tls.Server(&corked{Conn: conn}, m.tls), remote, func(hop route.Hop) { p.hop.Store(&hop) })
 		})
 	}
+}
+
+// isMembers reports whether a member has claimed a connection.
+func (m *Mux) isMembers(p *place) bool {
+	hop := p.hop.Load()
+	return hop != nil && member(m.config.View(), m.table.byHop.get(*hop)) != nil
 }
 
 func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
