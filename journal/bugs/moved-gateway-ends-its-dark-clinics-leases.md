@@ -8,8 +8,7 @@
 - **Tried next.** Doing so only for a restored disk. Another such tester moved the disk itself, whose files are no copies, and the clinic lapsed as before.
 - **And then** for every disk. A third such tester took a gateway back to the third release, which counts from the boot, and that lapsed its dark clinic. `TestOnlyADiskThatMayHaveMovedCountsFromItsArrival` covers that.
   It still does in a boot in which the disk was restored or first opened late: `TestKnownIssueAGatewayThatGoesBackAReleaseAfterALateStartEndsAStoredLease`.
-- **Still open.** That tester also returned from a stand-in to a gateway that had stayed up: `TestKnownIssueAGatewayThatReturnsFromAStandInEndsAStoredLease`. Counting from each daemon's start would end that.
-  But after every restart a gateway with no battery-backed clock would tell a snapshot nothing, and a reading has no room for both counts in its released form.
+- **Fixed later.** That tester also [returned from a stand-in](gateway-back-from-a-stand-in-ends-stored-leases.md) to a gateway that had stayed up.
 - **Not fixed.** A gateway whose clock is put forward across a reboot does the same. The device sees just what it sees after a snapshot of itself, so that stays in the known issues, with the gateway that lies.
 - **Cost.** Such a gateway with no battery-backed clock does not tell a snapshot of the time before its daemon first started.
 - **Tests.** `TestAGatewayThatIsMovedToARunningMachineEndsNoStoredLease` in `internal/core/lease`, and `TestTheNextDaemonOfARestoredGatewayEndsNoStoredLease` and `TestAGatewaysDiskInARunningMachineEndsNoStoredLease` in `internal/core/replica`.

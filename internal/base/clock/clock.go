@@ -30,6 +30,8 @@ type Machine struct {
 	// Battery is true if Wall comes from a hardware clock, and not from a time that
 	// was saved at shutdown. If that clock lost power, Wall has gone back.
 	Battery bool
+	// Unset is true if neither a hardware clock nor a time server stands behind Wall, which may then have resumed where it stopped.
+	Unset bool
 	// Lag is the most by which the hardware clock may be behind Wall just now, as after `date -s`.
 	// The next boot takes its time from that clock.
 	Lag time.Duration

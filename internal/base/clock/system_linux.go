@@ -23,7 +23,20 @@ func readSuspendClock(ts *unix.Timespec) error {
 const hardwareSlack = 5 * time.Second
 
 // Machine implements Clock.
-func (System) Machine() Machine { return machine(os.DirFS("/"), time.Now()) }
+func (System) Machine() Machine {
+	m := machine(os.DirFS("/"), time.Now())
+	m.Unset = !m.Battery && !synchronised()
+	return m
+}
+
+// synchronised reports whether a time server has set the clock. A sandbox may refuse the system call, but not timesyncd's file.
+func synchronised() bool {
+	if _, err := os.Stat("/run/systemd/timesync/synchronized"); err == nil {
+		return true
+	}
+	state, err := unix.Adjtimex(&unix.Timex{})
+	return err == nil && state != unix.TIME_ERROR
+}
 
 // machine leaves the safe answer for a file that cannot be read.
 //

@@ -97,7 +97,9 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 		return nil
 	}
 	w := word{voucher: from, made: made, standing: a.Standing}
-	k.calendar.answered(w, k.now.Boot)
+	if k.facts.dated() {
+		k.calendar.answered(w, k.now.Boot)
+	}
 	if k.facts.holds(w.standing) {
 		k.countAnswer(w)
 	} else {

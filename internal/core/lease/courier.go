@@ -40,6 +40,8 @@ type Renewal struct {
 	_        struct{} `cbor:",toarray"`
 	Petition Petition
 	Replies  []Reply
+	// Lists holds those that the grants name. The released form has no room for them, so they are encoded beside it.
+	Lists []List `cbor:"-"`
 }
 
 // A courier is the state at either end of a renewal by file.
@@ -50,6 +52,8 @@ type courier struct {
 	done    []*errand // at most one for each petitioner
 	parcels map[wire.Key]*parcel
 	replies []Reply
+	partial map[wire.Key]partialList
+	heldAt  time.Duration // when the parcels came
 }
 
 // An errand is a petition that this device is getting grants for.
@@ -58,19 +62,18 @@ type errand struct {
 	began    time.Duration
 	root     Nonce
 	replies  []Reply
+	lists    []List
 	retry    pace.Retry
 }
 
-// A parcel is one device's share of an imported renewal. It is sent again when
-// the device next asks, in case it was asleep or the message was lost.
+// A parcel is one device's share of an imported renewal. It answers each request of that device's until
+// better grants can be had: the device may have been asleep, or too far behind in the log to count it.
 type parcel struct {
 	nonce Nonce
 	path  Path
-	sends int
 }
 
 const (
-	parcelSends = 4
 	maxRenewals = 32
 	errandRetry = 30 * time.Second
 )
@@ -78,10 +81,15 @@ const (
 // Petition returns this device's nonce and, on a voucher, those of its site. It
 // returns nil while the device renews in the ordinary way.
 func (k *Keeper) Petition(now clock.Time) Petition {
-	if k.holder.failures() == 0 && k.holder.end-now.Boot > k.facts.length()-k.facts.usualAge()-2*k.facts.period() {
+	if k.renewing(now.Boot) {
 		return nil
 	}
 	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
+}
+
+// renewing reports whether this device renews in the ordinary way.
+func (k *Keeper) renewing(now time.Duration) bool {
+	return k.holder.failures() == 0 && k.holder.end-now > k.facts.length()-k.facts.usualAge()-2*k.facts.period()
 }
 
 // Procure starts to get grants for another device's petition, in place of any
@@ -130,7 +138,7 @@ func (k *Keeper) Procuring() bool {
 func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
 	for _, e := range k.courier.done {
 		if now.Boot-e.began < k.facts.length() {
-			renewals = append(renewals, Renewal{Petition: e.petition, Replies: e.replies})
+			renewals = append(renewals, Renewal{Petition: e.petition, Replies: e.replies, Lists: e.lists})
 		}
 	}
 	return renewals
@@ -155,7 +163,7 @@ func (k *Keeper) nextErrand() time.Duration {
 	if len(usable) < k.facts.Roster.Authority().M() {
 		return e.retry.Next(errandRetry)
 	}
-	e.replies = usable
+	e.replies, e.lists = usable, k.listsFor(usable)
 	c.done = slices.DeleteFunc(c.done, e.rivals)
 	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
 	return c.next(k.now.Boot)
@@ -192,20 +200,22 @@ func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
 	if !slices.ContainsFunc(renewal.Petition, func(t Ticket) bool { return t.Device == k.self }) {
 		return 0, nil
 	}
+	k.learnLists(renewal)
 	if err := k.checkRenewal(root, renewal); err != nil {
 		return 0, err
 	}
 	k.Hold(renewal)
 	for _, t := range renewal.Petition {
-		k.redeliver(t.Device)
+		k.deliver(t.Device)
 	}
 	return len(k.courier.parcels), nil
 }
 
 // Hold keeps a renewal that Deliver has taken, for the devices that ask. Call it again after a restart.
 func (k *Keeper) Hold(renewal *Renewal) {
+	k.learnLists(renewal)
 	_, paths, _ := renewal.Petition.merkle()
-	k.courier.parcels, k.courier.replies = map[wire.Key]*parcel{}, renewal.Replies
+	k.courier.parcels, k.courier.replies, k.courier.heldAt = map[wire.Key]*parcel{}, renewal.Replies, k.now.Boot
 	for i, path := range paths {
 		t := renewal.Petition[i]
 		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
@@ -242,12 +252,18 @@ func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
 }
 
 func (k *Keeper) redeliver(device wire.Key) {
+	if k.now.Boot-k.courier.heldAt < k.facts.length() && !k.renewing(k.now.Boot) {
+		k.deliver(device)
+	}
+}
+
+func (k *Keeper) deliver(device wire.Key) {
 	p := k.courier.parcels[device]
-	if p == nil || p.sends == parcelSends {
+	if p == nil {
 		return
 	}
-	p.sends++
 	for _, r := range k.courier.replies {
 		k.send(device, Message{Reply: &Reply{Nonce: p.nonce, Path: slices.Concat(p.path, r.Path), Grant: r.Grant}})
+		k.sendList(device, r.Grant.Standing.Digest, 0)
 	}
 }

@@ -56,7 +56,11 @@ type dating struct {
 type calendar struct {
 	// first is by this machine's own clock, when the daemon first ran after the boot.
 	first origin
-	// clocks holds each voucher's latest answer, and grants the newest of each of M, and of any that are as new.
+	// resumed is that clock too, for as long as it may have resumed where it stopped, and otherwise 0.
+	resumed origin
+	// expected is the stored date, counted on by a battery-backed clock. Without a lease it needs a grant that fits it.
+	expected origin
+	// clocks holds each voucher's latest answer, which is 0 if it has told no date, and grants the newest of each of M, and of any that are as new.
 	clocks map[wire.Key]origin
 	grants []dating
 	agreed origin
@@ -96,14 +100,17 @@ func (k *Keeper) ownClock() origin {
 	return max(k.calendar.first, originOf(k.now.Wall.UnixMilli(), k.now.Boot))
 }
 
-// medianClock lies between two honest clocks, since fewer than half of any Q vouchers lie.
+// medianClock lies between two honest clocks, since fewer than half of any Q vouchers lie. If some
+// of them tell no date, it is still never behind every honest clock that does.
 func (k *Keeper) medianClock() origin {
-	all := append(slices.Collect(maps.Values(k.calendar.clocks)), k.ownClock())
-	if len(all) < k.facts.Roster.Authority().Q() {
+	all := append(slices.Collect(maps.Values(k.calendar.clocks)), k.vouchedClock())
+	a, answers := k.facts.Roster.Authority(), len(all)
+	all = slices.DeleteFunc(all, func(o origin) bool { return o == 0 })
+	if answers < a.Q() || len(all) <= a.F() {
 		return 0
 	}
 	slices.Sort(all)
-	return all[len(all)/2]
+	return all[max(len(all)/2, a.F())]
 }
 
 // standingAt is this device's standing, with the date by some clock at a reading of clock.Time.Boot.
@@ -118,6 +125,8 @@ func (k *Keeper) standingAt(by origin, at time.Duration) Standing {
 func (c *calendar) answered(w word, now time.Duration) {
 	if w.standing.Date != 0 {
 		c.clocks[w.voucher] = c.clocks[w.voucher].refine(w, now)
+	} else if _, heard := c.clocks[w.voucher]; !heard {
+		c.clocks[w.voucher] = 0
 	}
 }
 
@@ -127,7 +136,7 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 		return
 	}
 	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.voucher == w.voucher })
-	c.grants = append(c.grants, dating{w.voucher, w.made, c.agreed.refine(w, now), originOf(w.standing.Date, now)})
+	c.grants = append(c.grants, dating{w.voucher, w.made, c.prior().refine(w, now), originOf(w.standing.Date, now)})
 	if len(c.grants) < m {
 		return
 	}
@@ -153,9 +162,23 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 
 // accept takes the vouchers' date, unless the log shows that their clocks have not been set.
 func (c *calendar) accept(claimed, sure origin) {
-	if c.told = claimed; claimed >= c.logged-unsetGap {
-		c.agreed, c.doubt = claimed, max(claimed-sure, 0)
+	c.told = claimed
+	if claimed < c.logged-unsetGap {
+		return
 	}
+	sure = max(sure, c.prior()-c.doubt) // a slow grant takes away nothing that was known
+	c.agreed, c.doubt = claimed, max(claimed-sure, 0)
+}
+
+// prior is the date that a grant is compared with, or 0.
+func (c *calendar) prior() origin { return cmp.Or(c.agreed, c.expected) }
+
+// earliest is the date by which access starts. It is never ahead, as inForce is never behind.
+func (c *calendar) earliest() origin {
+	if c.agreed == 0 {
+		return 0
+	}
+	return max(c.agreed-c.doubt, c.logged)
 }
 
 // inForce is the date by which access ends. It is unknown until the vouchers have told one, since the log may be months old.

@@ -95,6 +95,7 @@ func (k *Keeper) stepRenewal() {
 	if k.gathers() {
 		relays = union([]wire.Key{k.self}, relays)
 	}
+	relays = union(relays, k.detour(relays))
 	request := k.ownRequest()
 	for _, relay := range h.canvass.ask(now, relays, 1, min(patience, k.facts.nonceLife()), k.retryLimit()) {
 		k.send(relay, Message{Request: &request})
@@ -136,6 +137,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	}
 	if w.age <= k.facts.usualAge() {
 		k.holder.canvass.granted(k.now.Boot, from)
+		k.lent(from)
 	}
 	if !k.facts.holds(w.standing) {
 		k.cfg.Host.Fetch(from)
@@ -146,6 +148,13 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 		k.countGrant(w)
 	}
 	return nil
+}
+
+// releaseGrants counts the grants whose standing the device has come to hold.
+func (k *Keeper) releaseGrants() {
+	for _, w := range k.holder.backlog.release(&k.facts) {
+		k.countGrant(w)
+	}
 }
 
 // countGrant takes in a grant from an unbarred voucher whose standing the device holds.

@@ -53,13 +53,15 @@ type Config struct {
 	Arrived time.Duration
 	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
 	Lag func() time.Duration
+	// Unlogged returns the keys that the current Facts' Standing names.
+	Unlogged func() []wire.Key
 	// Stored is the last that was saved, if any.
 	Stored Stored
 }
 
 // Stored is what a Keeper has on disk. Any part may be missing.
 type Stored struct {
-	Record, Marks, Past []byte
+	Record, Marks, Past, Resumed []byte
 	// Shorter means that after a reboot the record before this one would give a longer lease. It is not stored.
 	Shorter bool
 }
@@ -80,6 +82,8 @@ type Facts struct {
 
 	// congested is that of the Surroundings.
 	congested bool
+	// lists holds those that came with carried grants, by their digests.
+	lists map[wire.Hash]List
 }
 
 // counts reports whether key is an unbarred voucher.
@@ -100,7 +104,10 @@ func (f *Facts) holds(s Standing) bool {
 		return false
 	}
 	if s.Digest != (wire.Hash{}) && s.Digest != mine.Digest {
-		return false
+		if f.lists[s.Digest] == nil {
+			return false
+		}
+		s.Barred = slices.Concat(s.Barred, f.lists[s.Digest])
 	}
 	return !slices.ContainsFunc(s.Barred, func(k wire.Key) bool { return !f.Barred(k) })
 }
@@ -150,6 +157,7 @@ type Keeper struct {
 	confirm    confirmer
 	granter    granter
 	relay      relay
+	lender     lender
 	courier    courier
 	saved      record
 	storedEnd  time.Time // that of the last record of this boot
@@ -175,6 +183,8 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
+	k.lender.served, k.timekeeper.started = longAgo, now.Boot
+	k.facts.lists, k.courier.partial = map[wire.Hash]List{}, map[wire.Key]partialList{}
 	k.relay = relay{queue: map[asker]*request{}, engaged: tally{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := errors.Join(k.restore(), k.restorePast()); err != nil {
@@ -188,7 +198,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 func (k *Keeper) Update(now clock.Time, facts Facts) {
 	k.observe(now)
 	before := k.facts
-	facts.congested = before.congested
+	facts.congested, facts.lists = before.congested, before.lists
 	k.facts = facts
 	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses} {
 		t.keep(facts.counts)
@@ -207,9 +217,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	if facts.Seated != before.Seated {
 		k.courier.redo()
 	}
-	for _, w := range k.holder.backlog.release(&facts) {
-		k.countGrant(w)
-	}
+	k.releaseGrants()
 	for _, w := range k.confirm.backlog.release(&facts) {
 		k.countAnswer(w)
 	}
@@ -257,6 +265,8 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	case m.Wait != nil:
 		k.engage(from, *m.Wait)
 		k.toldToWait(from, *m.Wait)
+	case m.List != nil:
+		return k.toldList(from, m.List)
 	case m.Call:
 		k.called(from)
 	case m.Reading != nil:
@@ -273,7 +283,7 @@ func (k *Keeper) answer() Standing {
 	if k.forgetful() {
 		return Standing{Digest: unsure}
 	}
-	return k.standingAt(k.ownClock(), k.now.Boot)
+	return k.standingAt(k.vouchedClock(), k.now.Boot)
 }
 
 // unsure is the Digest in the answers of a forgetful sealer. No device holds it, so no release is confirmed by one.
@@ -319,6 +329,7 @@ func (k *Keeper) observe(now clock.Time) {
 func (k *Keeper) Fill(v *view.View) {
 	h := &k.holder
 	v.Origin, v.Ended = int64(k.calendar.inForce()), k.calendar.ended
+	v.Doubt = int64(k.calendar.inForce() - k.calendar.earliest())
 	v.LeaseEnd, v.Slept, v.Syncing = 0, h.slept, h.settling
 	if !h.settling {
 		v.LeaseEnd = max(h.end, 0)

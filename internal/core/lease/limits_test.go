@@ -19,18 +19,3 @@ func TestLimitALyingGatewayEndsAStoredLease(t *testing.T) {
 		t.Error("the limit is gone: the lease stands")
 	}
 }
-
-// The gateway's own machine has stayed up while a copy stood in for it, and nothing on its disk says so.
-func TestLimitAGatewayThatReturnsFromAStandInEndsAStoredLease(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 7, 3, long)
-	d, g := w.laptop(1), w.gateway(1)
-	move(1, w.site(1)...)
-	w.Run(time.Second)
-	g.machine.BootID, g.booted = "its own machine", w.Now-2*long
-	g.restart()
-	d.boot()
-	if w.Run(2 * Settle); d.leased() {
-		t.Error("the limit is gone: the lease stands")
-	}
-}

@@ -23,7 +23,9 @@ type Reading struct {
 type Clock struct {
 	_ struct{} `cbor:",toarray"`
 	// Run names the run of the machine that Boot counts from.
-	Run  [8]byte
+	Run [8]byte
+	// Boot holds two counts, since the released message has room for no more. Its whole seconds are those of the run,
+	// and its nanoseconds are the seconds for which the daemon has served.
 	Boot time.Duration
 	// Wall is in Unix milliseconds, or 0 if no battery keeps it.
 	Wall int64
@@ -33,15 +35,19 @@ type Clock struct {
 func (c Clock) since(earlier Clock) time.Duration {
 	switch {
 	case c.Run == earlier.Run:
-		return max(c.Boot-earlier.Boot, 0)
+		return max(c.Boot.Truncate(time.Second)-earlier.Boot.Truncate(time.Second), 0)
 	case c.Wall != 0 && earlier.Wall != 0:
-		return max(c.uptime(), time.UnixMilli(c.Wall).Sub(time.UnixMilli(earlier.Wall)))
+		return max(c.served(), time.UnixMilli(c.Wall).Sub(time.UnixMilli(earlier.Wall)))
 	}
-	return c.uptime()
+	return c.served()
 }
 
-// uptime is the time since the run began, which was after any reading from another run.
-func (c Clock) uptime() time.Duration { return max(c.Boot, 0) }
+// served is the time since the daemon started, which was after any reading from another run. The run itself
+// may have begun long before that reading, if another machine stood in for this one.
+func (c Clock) served() time.Duration {
+	seconds := int64(c.Boot % time.Second)
+	return max(min(c.Boot, time.Duration(seconds)*time.Second), 0)
+}
 
 func (k *Keeper) tellTime(to wire.Key, nonce Nonce) {
 	id := k.cfg.Machine.BootID
@@ -52,7 +58,8 @@ func (k *Keeper) tellTime(to wire.Key, nonce Nonce) {
 		id += k.cfg.Arrived.String()
 	}
 	run := wire.Digest("run/1", id)
-	c := Clock{Run: [8]byte(run[:]), Boot: k.now.Boot - k.cfg.Arrived}
+	served := (k.now.Boot - k.timekeeper.started) / time.Second
+	c := Clock{Run: [8]byte(run[:]), Boot: (k.now.Boot - k.cfg.Arrived).Truncate(time.Second) + served}
 	if k.cfg.Machine.Battery {
 		c.Wall = k.now.Wall.UnixMilli()
 	}
@@ -88,7 +95,8 @@ type sighting struct {
 }
 
 type timekeeper struct {
-	sightings []sighting // newest first
+	started   time.Duration // when the daemon did
+	sightings []sighting    // newest first
 	// inherited holds the marks of a lease from an earlier run, until grants replace that lease.
 	inherited []mark
 	// saved counts the marks on disk.

@@ -22,6 +22,8 @@ type Message struct {
 	Call bool `cbor:"7,keyasint,omitempty"`
 	// Reading answers a Request, whether or not a grant can.
 	Reading *Reading `cbor:"8,keyasint,omitempty"`
+	// List goes with carried grants that name a Digest.
+	List *ListPart `cbor:"12,keyasint,omitempty"`
 }
 
 // An Answer says what its sender held after it saw a nonce. It convinces only
@@ -133,7 +135,7 @@ type Standing struct {
 func NewStanding(position uint64, head wire.Hash, barred []wire.Key) Standing {
 	s := Standing{Position: position, Head: head, Barred: slices.SortedFunc(slices.Values(barred), wire.Key.Compare)}
 	if len(barred) > maxNamed {
-		s.Barred, s.Digest = nil, wire.Digest("standing/1", s.Barred)
+		s.Barred, s.Digest = nil, List(s.Barred).digest()
 	}
 	return s
 }

@@ -27,3 +27,35 @@ func TestOnlyADiskThatMayHaveMovedCountsFromItsArrival(t *testing.T) {
 		}
 	}
 }
+
+// The gateway's own machine has stayed up while a copy stood in for it, and nothing on its disk says so.
+func TestAGatewayThatReturnsFromAStandInEndsNoStoredLease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	d, g := w.laptop(1), w.gateway(1)
+	move(1, w.site(1)...)
+	w.Run(time.Second)
+	g.machine.BootID, g.booted = "its own machine", w.Now-2*long
+	g.restart()
+	d.boot()
+	w.Run(2 * Settle)
+	if left := d.keeper.Status(d.now()).Left; left < long*9/10 {
+		t.Errorf("%v of the lease is left", left)
+	}
+}
+
+func TestARebootedGatewayWithNoBatteryAgesASnapshotsLease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	d, g := w.laptop(1), w.gateway(1)
+	move(1, w.site(1)...)
+	w.Run(time.Second)
+	d.keeper, d.skew, g.machine.Battery = nil, time.Minute-long/4, false
+	g.boot()
+	w.Run(long / 4)
+	d.boot()
+	w.Run(2 * Settle)
+	if left := d.keeper.Status(d.now()).Left; left > long*3/4 || left < long/2 {
+		t.Errorf("%v of the lease is left", left)
+	}
+}

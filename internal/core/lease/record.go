@@ -86,11 +86,15 @@ func (k *Keeper) restore() error {
 	} else {
 		r.Left -= k.cfg.Machine.Missed
 	}
-	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
-		k.holder.end = k.now.Boot + r.Left - elapsed
-		if r.Agreed != 0 {
-			k.calendar.agreed = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
-		}
+	elapsed, counted := r.elapsed(k.cfg.Machine, k.now)
+	if counted && r.Agreed != 0 {
+		k.calendar.expected = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
+	}
+	if counted && elapsed < r.Left {
+		k.holder.end, k.calendar.agreed = k.now.Boot+r.Left-elapsed, k.calendar.expected
+	}
+	if err := k.restoreResumed(r.sameBoot(k.cfg.Machine, k.now)); err != nil {
+		return err
 	}
 	if k.cfg.Stored.Marks == nil {
 		return nil
@@ -129,6 +133,7 @@ func (k *Keeper) stepRecord() time.Duration {
 			Shorter: shorter,
 			Record:  wire.Encode(stored),
 			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
+			Resumed: wire.Encode(k.calendar.resumed),
 			Past:    wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
 		})
 	}

@@ -207,7 +207,7 @@ func (k *Keeper) fetch(f *flight) {
 		reason = len(f.served) > 0 // leases can be had, and its hubs may not relay
 		f.downhill = len(list) == 0 && k.plain(k.self)
 		if f.downhill {
-			list, reason = k.downhill(&around), true // they may be too old to read the log
+			list, reason = union(k.lenders(&around), k.downhill(&around)), true // they may be too old to read the log
 		}
 		reason = reason && len(c.working) < min(m, len(list))
 		if len(around.Above) > 0 {
@@ -267,6 +267,7 @@ func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
 	}
 	if from != k.self && r.Grant.Age <= k.facts.usualAge() {
 		k.relay.canvass.granted(k.now.Boot, from)
+		k.lent(from)
 	}
 	if k.facts.holds(r.Grant.Standing) {
 		k.passOn(f, r)

@@ -65,6 +65,8 @@ type Status struct {
 	Unproven bool `json:"-"`
 	// LogAhead is by how much the newest entry is dated ahead of the vouchers' clocks.
 	LogAhead time.Duration `json:"-"`
+	// Unset is true if this voucher has no date, and its own clock may have resumed where it stopped.
+	Unset bool `json:"-"`
 	// Need is M.
 	Need int `json:"need"`
 	// Tolerates is how many lying vouchers cannot prolong the lease, even with
@@ -88,6 +90,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
 	s.Unproven = k.forgetful()
+	s.Unset = s.Voucher && k.lacksDate() && k.calendar.resumed != 0 && len(k.calendar.coming) > 0
 	if v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
 	}
@@ -125,6 +128,10 @@ func (s Status) Warnings() (warnings []string) {
 	if s.LogAhead >= 10*time.Minute {
 		warnings = append(warnings, fmt.Sprintf("the log's newest entry is dated %s ahead of the vouchers' clocks, so members that have an expiry may be refused: "+
 			"set the vouchers' clocks, or if those are right, set the admins' clocks and sign another change", s.LogAhead))
+	}
+	if s.Unset {
+		warnings = append(warnings, "this voucher's clock has no battery and has not been set since the boot, so members that have an expiry are refused "+
+			"and timed rules allow nothing: set the clock while the daemon runs")
 	}
 	if s.Tolerates < s.Need-1 {
 		warnings = append(warnings, fmt.Sprintf("leases withstand %d lying vouchers, not %d: that takes %d vouchers, and there are %d",

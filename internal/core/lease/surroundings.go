@@ -14,6 +14,8 @@ type Surroundings struct {
 	// Sources lists the peers that the device turns to and that are answering, best first: its
 	// LAN's gateway, then its hubs, then neighbours on the LAN with lower keys.
 	Sources []wire.Key
+	// Followers lists the peers that turn to the device.
+	Followers []wire.Key
 	// Nearby lists the devices heard on its LAN, sorted.
 	// Borders lists those of them that say that a hub answers them.
 	Nearby, Borders []wire.Key
@@ -67,14 +69,18 @@ func (k *Keeper) relays() []wire.Key {
 }
 
 // siteRelays returns the site's gateway, and then the devices of its LAN that have links to hubs.
-// Those say so, or else are the ones with the lowest keys.
+// Those say so, or else are the ones with the lowest keys. The site's other vouchers come last: any of them
+// may be the one that exports a file, and a file renews only the devices that have asked it.
 func (k *Keeper) siteRelays() []wire.Key {
 	around := k.cfg.Host.Surroundings()
 	gateways := keep(around.Sources, func(v wire.Key) bool {
 		return k.facts.counts(v) && (around.isNearby(v) || k.shares(v))
 	})
+	standbys := keep(k.facts.Roster.Authority().Vouchers, func(v wire.Key) bool {
+		return around.isNearby(v) && !k.facts.Barred(v) && k.shares(v)
+	})
 	if k.facts.counts(k.self) {
-		return union([]wire.Key{k.self}, gateways)
+		return union([]wire.Key{k.self}, gateways, standbys)
 	}
 	var self []wire.Key
 	if len(k.uplinks(&around)) > 0 {
@@ -94,7 +100,7 @@ func (k *Keeper) siteRelays() []wire.Key {
 	if len(around.Borders) > 0 {
 		borders = lowest(around.Borders)
 	}
-	return union(gateways, borders, lowest(around.Nearby), self)
+	return union(gateways, borders, lowest(around.Nearby), self, standbys)
 }
 
 // uplinks returns the sources that are hubs, or at any rate vouchers beyond the LAN.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -18,6 +19,8 @@ const (
 	marksKey   = "lease/marks"
 	pastKey    = "lease/past"
 	carriedKey = "lease/carried"
+	listsKey   = "lease/lists"
+	resumedKey = "lease/resumed"
 	arrivalKey = "lease/arrival"
 )
 
@@ -51,6 +54,7 @@ func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(LeaseKey, s.Record)
 	h.r.put(marksKey, s.Marks)
 	h.r.put(pastKey, s.Past)
+	h.r.put(resumedKey, s.Resumed)
 	h.r.put(arrivalKey, wire.Encode(h.arrival))
 }
 
@@ -80,18 +84,21 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
 	past, pastErr := r.Get(pastKey)
+	resumed, resumedErr := r.Get(resumedKey)
 	parcels, parcelsErr := r.Get(carriedKey)
+	lists, listsErr := r.Get(listsKey)
 	arrived, arrivalErr := r.arrived(record)
-	if err := errors.Join(recordErr, marksErr, pastErr, parcelsErr, arrivalErr); err != nil {
+	if err := errors.Join(recordErr, marksErr, pastErr, resumedErr, parcelsErr, listsErr, arrivalErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
-	stored := lease.Stored{Record: record, Marks: marks, Past: past}
+	stored := lease.Stored{Record: record, Marks: marks, Past: past, Resumed: resumed}
 	cfg := lease.Config{
-		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag,
+		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Unlogged: func() []wire.Key { return r.ledger.Unlogged() },
 		Restored: r.restoration.began, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
 	}
 	keeper, err := lease.Open(cfg, facts, r.now)
 	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {
+		c.Renewal.Lists, _ = wire.Decode[[]lease.List](lists) // an earlier release stored none
 		keeper.Hold(&c.Renewal)
 	}
 	return keeper, err
@@ -162,11 +169,47 @@ type leaseFile struct {
 	Renewals []lease.Renewal `cbor:"3,keyasint,omitempty"`
 }
 
+// packLists adds each list as a renewal with no grants, whose petition names the keys. Earlier
+// releases take that for another site's, and would refuse the whole file if it had a new field.
+func packLists(renewals []lease.Renewal) []lease.Renewal {
+	packed := slices.Clone(renewals)
+	for _, renewal := range renewals {
+		for _, list := range renewal.Lists {
+			keys := make(lease.Petition, len(list))
+			for i, key := range list {
+				keys[i].Device = key
+			}
+			packed = append(packed, lease.Renewal{Petition: keys})
+		}
+	}
+	return packed
+}
+
+// unpackLists undoes packLists, and gives each renewal all of the lists.
+func unpackLists(packed []lease.Renewal) (renewals []lease.Renewal) {
+	var lists []lease.List
+	for _, renewal := range packed {
+		if len(renewal.Replies) > 0 {
+			renewals = append(renewals, renewal)
+			continue
+		}
+		list := make(lease.List, len(renewal.Petition))
+		for i, ticket := range renewal.Petition {
+			list[i] = ticket.Device
+		}
+		lists = append(lists, list)
+	}
+	for i := range renewals {
+		renewals[i].Lists = lists
+	}
+	return renewals
+}
+
 func (v *vouching) exportFile(now clock.Time) []byte {
 	if v.keeper == nil {
 		return nil
 	}
-	file := leaseFile{Version: leaseFileVersion, Petition: v.keeper.Petition(now), Renewals: v.keeper.Renewals(now)}
+	file := leaseFile{Version: leaseFileVersion, Petition: v.keeper.Petition(now), Renewals: packLists(v.keeper.Renewals(now))}
 	if len(file.Petition)+len(file.Renewals) == 0 {
 		return nil
 	}
@@ -185,23 +228,37 @@ func (v *vouching) importFile(now clock.Time, data []byte) (notes []string, err 
 	if err := v.refresh(); err != nil {
 		return nil, err
 	}
-	for i := range file.Renewals {
-		devices, refusal := v.keeper.Deliver(now, &file.Renewals[i])
-		if err = errors.Join(err, refusal); devices > 0 {
+	notes, refusal := v.deliver(now, unpackLists(file.Renewals))
+	asking, err := v.procure(now, file.Petition)
+	if refusal != nil && len(asking) > 0 && v.keeper.Petition(now) == nil { // the file came for its request
+		notes, refusal = append(notes, fmt.Sprintf("left out the file's old grants for this site (%s)", wire.Reason(refusal))), nil
+	}
+	return append(notes, asking...), errors.Join(refusal, err)
+}
+
+// deliver passes on the renewals that are this site's.
+func (v *vouching) deliver(now clock.Time, renewals []lease.Renewal) (notes []string, err error) {
+	for _, renewal := range renewals {
+		devices, refusal := v.keeper.Deliver(now, &renewal)
+		err = errors.Join(err, refusal)
+		if devices > 0 {
 			until := now.Wall.Add(v.r.ledger.Roster().Authority().Lease)
-			v.r.put(carriedKey, wire.Encode(carried{Until: until.Unix(), Renewal: file.Renewals[i]}))
+			v.r.put(carriedKey, wire.Encode(carried{Until: until.Unix(), Renewal: renewal}))
+			v.r.put(listsKey, wire.Encode(renewal.Lists))
 			notes = append(notes, fmt.Sprintf("passed on lease grants for %d of this site's devices", devices))
 		}
 	}
-	if len(notes) > 0 || err != nil || len(file.Petition) == 0 {
-		return notes, err
+	return notes, err
+}
+
+// procure asks for grants, if the petition is another member's.
+func (v *vouching) procure(now clock.Time, p lease.Petition) (notes []string, err error) {
+	if len(p) == 0 || p[0].Device == v.r.self || !v.member(p[0].Device) {
+		return nil, nil
 	}
-	if from := file.Petition[0].Device; from != v.r.self && v.member(from) {
-		if err := v.keeper.Procure(now, file.Petition); err != nil {
-			return nil, err
-		}
-		notes = append(notes, fmt.Sprintf("asking vouchers to renew the leases of %s and %d more at its site: if it has no uplink, carry an export of this device back to it",
-			v.r.ledger.Roster().Label(from), len(file.Petition)-1))
+	if err := v.keeper.Procure(now, p); err != nil {
+		return nil, err
 	}
-	return notes, nil
+	return []string{fmt.Sprintf("asking vouchers to renew the leases of %s and %d more at its site: if it has no uplink, carry an export of this device back to it",
+		v.r.ledger.Roster().Label(p[0].Device), len(p)-1)}, nil
 }

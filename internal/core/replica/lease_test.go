@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
 )
@@ -149,4 +150,44 @@ func TestAGatewaysDiskInARunningMachineEndsNoStoredLease(t *testing.T) {
 			t.Fatal("the laptop has lapsed")
 		}
 	}
+}
+
+func TestASiteThatHelpedAnotherIsRenewedByIt(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	laptops[0].propose(m.org.Change(roster.Change{Lease: 30 * time.Minute}))
+	for _, pair := range [][2]*device{{gateways[0], gateways[1]}, {gateways[1], gateways[0]}} {
+		dark, helper := pair[0], pair[1]
+		m.run(time.Minute, nil)
+		m.isolate(dark)
+		m.run(6*time.Minute, nil)
+		m.carry(dark, helper)
+		m.run(5*time.Second, nil)
+		m.carry(helper, dark)
+		if left := dark.Lease(dark.time()).Left; left < 27*time.Minute {
+			t.Errorf("%s has %v of its lease left", dark.name, left)
+		}
+		m.isolate()
+	}
+}
+
+func TestAFileRenewsASiteThatHearsOfOneMoreRemovalThanALongList(t *testing.T) {
+	m := newMesh(t, 7, 13)
+	gateways, laptops := m.clinics(7, 3)
+	g, staff, courier := gateways[0], laptops[0], laptops[5]
+	courier.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
+	m.run(time.Second, nil)
+	m.isolate(g, staff)
+	var old []wire.Key
+	for i := range 70 {
+		old = append(old, m.org.Key(laptop(1+i%7, 3+i/7)))
+	}
+	slices.SortFunc(old, wire.Key.Compare)
+	courier.take(m.org.Removal(old, m.org.Admins[:5]...))
+	m.run(10*time.Minute, nil)
+	m.carry(g, courier)
+	m.run(5*time.Second, nil)
+	g.take(m.order(laptops[1].name))
+	m.carry(courier, g)
+	m.await("the site is leased", 5*time.Second, func() bool { return g.leased() && staff.leased() })
 }

@@ -43,6 +43,8 @@ type View struct {
 	Slept time.Duration
 	// Origin is the vouchers' date when clock.Time.Boot read 0, in Unix milliseconds. It is 0 until they have told it.
 	Origin int64
+	// Doubt is the most by which Origin may be ahead, in milliseconds, as after a grant that took long to come.
+	Doubt int64
 	// Ended holds, in order, the expiries that this device has seen pass. They stay passed if the date goes back.
 	Ended []roster.Expiry
 
@@ -91,7 +93,8 @@ func (v *View) InForce(rule *roster.Rule, now clock.Time) bool {
 		return true
 	}
 	date, known := v.Date(now)
-	return known && !date.Before(rule.Starts.Time()) && (rule.Ends == 0 || !v.ended(rule.Ends, now))
+	earliest := time.UnixMilli(date.UnixMilli() - v.Doubt)
+	return known && !earliest.Before(rule.Starts.Time()) && (rule.Ends == 0 || !v.ended(rule.Ends, now))
 }
 
 func (v *View) ended(end roster.Expiry, now clock.Time) bool {

@@ -28,7 +28,7 @@ func (l Links) ForReplica(around Surroundings, named []wire.Key) lease.Surroundi
 		nearby = lists.Without(nearby, l.Silent)
 	}
 	return lease.Surroundings{
-		Sources: l.Sources, Hubs: hubs, Duty: duty(hubs, named, around.Uplinks), Tier: l.Tier, Above: l.Above, Congested: l.Congested,
+		Sources: l.Sources, Followers: l.Followers, Hubs: hubs, Duty: duty(hubs, named, around.Uplinks), Tier: l.Tier, Above: l.Above, Congested: l.Congested,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
 	}

@@ -1,0 +1,41 @@
+package lease
+
+import (
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// A clock with no battery may resume where it stopped, so that a power cut of any length looks like none.
+// Such a clock tells nobody the date until it has been set, or has been found to agree with clocks that were.
+
+// leastStep is the smallest change of a clock that counts as setting it.
+const leastStep = origin(time.Second / time.Millisecond)
+
+// restoreResumed finds out whether this machine's clock may have resumed in this boot.
+func (k *Keeper) restoreResumed(sameBoot bool) (err error) {
+	switch c := &k.calendar; {
+	case !k.cfg.Machine.Unset:
+	case !sameBoot:
+		c.resumed = k.wallClock()
+	case k.cfg.Stored.Resumed != nil:
+		c.resumed, err = wire.Decode[origin](k.cfg.Stored.Resumed)
+	}
+	return err
+}
+
+func (k *Keeper) wallClock() origin { return originOf(k.now.Wall.UnixMilli(), k.now.Boot) }
+
+// vouchedClock is ownClock, or 0 while that may have resumed.
+func (k *Keeper) vouchedClock() origin {
+	c, own := &k.calendar, k.ownClock()
+	if c.resumed == 0 {
+		return own
+	}
+	set, agrees := own-c.resumed > leastStep, c.agreed != 0 && own >= c.agreed-leastStep
+	if !set && !agrees {
+		return 0
+	}
+	c.resumed, c.unsaved = 0, true
+	return own
+}

@@ -1,0 +1,93 @@
+package lease
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// resume is a power cut after which every clock goes on where it stopped.
+func (w *world) resume(t *testing.T, length time.Duration) {
+	t.Helper()
+	for _, d := range w.devices {
+		d.machine.Unset = true
+	}
+	w.powerCut(length, -length)
+	w.wantLeases(t, 10*time.Second, w.devices...)
+}
+
+func TestAnAccessThatEndsInAPowerCutIsOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(time.Hour)
+	w.resume(t, 2*time.Hour)
+	w.wantLocum(t, time.Minute, true)
+	for _, d := range w.devices {
+		d.restart()
+	}
+	w.wantLocum(t, time.Minute, true)
+	g := w.gateway(1)
+	if said := strings.Join(g.keeper.Status(g.now()).Warnings(), "\n"); !strings.Contains(said, "set the clock") {
+		t.Errorf("it warns %q", said)
+	}
+}
+
+func TestMoreSetClocksThanLiarsGiveTheDateAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(day)
+	w.resume(t, 2*time.Hour)
+	for site := 1; site <= 3; site++ {
+		w.gateway(site).skew = 0
+	}
+	w.Run(time.Minute)
+	w.wantDates(t, time.Minute, 5*time.Second)
+	w.wantLocum(t, time.Minute, false)
+}
+
+// carryAfterReboot renews a lapsed gateway that has rebooted, by a file that takes an hour each way.
+func carryAfterReboot(t *testing.T, battery bool) *device {
+	t.Helper()
+	w := newWorld(t, 7, 3, long)
+	g := w.gateway(1)
+	move(1, g)
+	g.keeper = nil
+	w.Run(long)
+	g.machine.Battery = battery
+	g.boot()
+	g.deliver(t, w.errandFor(t, g, w.laptop(2)))
+	return g
+}
+
+// hasStarted reports whether d obeys a rule that starts after a time.
+func (d *device) hasStarted(after time.Duration) bool {
+	var v view.View
+	d.keeper.Fill(&v)
+	return v.InForce(&roster.Rule{Starts: roster.Expiry(d.now().Wall.Add(after).Unix())}, d.now())
+}
+
+func TestACarriedLeaseStartsNoRuleEarly(t *testing.T) {
+	t.Parallel()
+	if g := carryAfterReboot(t, false); g.hasStarted(time.Minute) || !g.hasStarted(-61*time.Minute) {
+		t.Errorf("started a minute early: %t; an hour late: %t", g.hasStarted(time.Minute), g.hasStarted(-61*time.Minute))
+	}
+}
+
+func TestACarriedLeaseConfirmsTheDateThatABatteryKept(t *testing.T) {
+	t.Parallel()
+	g := carryAfterReboot(t, true)
+	if ahead, known := g.ahead(); !known || ahead.Abs() > time.Second || !g.hasStarted(-2*time.Second) {
+		t.Errorf("the date is ahead by %v (known: %t)", ahead, known)
+	}
+}
+
+// The gateway sees just what it would if the whole journey had been the way back, when the access would be over.
+func TestKnownIssueACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery(t *testing.T) {
+	t.Parallel()
+	if ahead, _ := carryAfterReboot(t, false).ahead(); ahead < time.Hour {
+		t.Errorf("the issue is gone: the date is ahead by %v", ahead)
+	}
+}
