@@ -60,7 +60,7 @@ func (v *View) count(nodes ...*chain.Node) {
 	})
 	for _, n := range nodes {
 		v.noteDecided(n)
-		v.largest = max(v.largest, len(n.Entry.Body))
+		v.largest = max(v.largest, len(n.Body))
 		if owed := v.Ledger.Revivals(n); owed != nil {
 			v.Revivals[n] = owed
 		}

@@ -15,7 +15,7 @@ func TestARestartRemembersSubnetsInFormat1(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 1, Devices: chaintest.Clinics(2, 3)})
 	gateway, self := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-1")
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}))
-	before := &Keeper{Dir: t.TempDir(), Phones: func(*roster.Roster) map[wire.Key]Endpoint { return nil }}
+	before := &Keeper{Dir: t.TempDir(), Phones: func(*roster.Roster) map[wire.Key]Endpoint { return nil }, Stamps: func() int64 { return 0 }}
 	if err := before.save(policy.NewLayout(org.Head.Roster, self)); err != nil {
 		t.Fatal(err)
 	}

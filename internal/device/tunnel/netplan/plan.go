@@ -44,15 +44,10 @@ type Plan struct {
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
-<<<<<<< HEAD
-	// Exits are the routers to which this machine passes on nothing that is fenced, even by the link that it came by.
-	Exits []netip.Addr
 	// unproved would be the Reaches if the machine were not astray.
 	unproved []Reach
-=======
 	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
 	Onward []netip.Addr
->>>>>>> f3de938b (Close the smaller leaks and stalls of the data path)
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool

@@ -167,7 +167,6 @@ func TestTheOwnerCanReleaseOnlyAFormerSubnet(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 func TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink(t *testing.T) {
 	f, n := plantest.Fence(2, 4), plantest.LAN("192.168.1.5/24", "192.168.1.1")
 	f.Served, f.Subnets = []netip.Prefix{n.Networks[0].Prefix}, nil
@@ -176,12 +175,13 @@ func TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink(t *testing.T
 		if plantest.Covers(p.Fenced, "192.168.1.50") != astray || !p.IsHome(n.Networks[0].Link.Index, f.Served[0]) {
 			t.Errorf("astray is %v: %+v", astray, p)
 		}
-=======
+	}
+}
+
 func TestTheFirstSuffixStaysGuarded(t *testing.T) {
 	f := plantest.Fence(2, 4)
 	f.Suffix = "mesh.example.org"
 	if names := netplan.New(f, netplan.Neighbourhood{}, netplan.Situation{}).MeshNames(); !slices.Contains(names, roster.DefaultSuffix) {
 		t.Errorf("it guards only %v", names)
->>>>>>> f3de938b (Close the smaller leaks and stalls of the data path)
 	}
 }
