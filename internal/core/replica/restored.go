@@ -26,7 +26,8 @@ func (r *Replica) holdBack(v *view.View) {
 	if !r.restoration.began || r.restoration.leased {
 		return
 	}
-	v.Restored, r.restoration.leased = v.LeaseEnd == 0, v.LeaseEnd != 0
+	v.Restored = v.LeaseEnd == 0
+	r.restoration.leased = !v.Restored
 	r.dropMark()
 }
 
