@@ -1,0 +1,29 @@
+# What proves that a restored voucher is current?
+
+**The problem.** An independent tester (a model) forked the log with one restored voucher, and let a removed laptop back in with four other restores.
+Seals, grants and answers to polls each had their own idea of when a restore was over.
+
+**The rule.** A restored sealer seals nothing, grants nothing and answers no poll until one of these holds:
+
+1. Enough vouchers that do answer have been heard to include one of every quorum that it was in.
+2. A whole quorum of admins has voted for one entry at this device since it started.
+3. A whole quorum's votes for one entry are dated since it started, and one voucher answers. For a reseat, no voucher need answer.
+
+Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.
+That admin's tool refuses an older log, or sends its old vote again. An entry may have been sealed if its old votes and the admins who have not voted since make a quorum.
+
+| option | why not |
+|---|---|
+| Every device in the old roster answers | The earlier rule. All may be as old, and the last to answer was the stolen laptop |
+| Any fresh quorum | The shared admin may have voted for the lost entry without seeing it saved, and then helps a rival to its place |
+| A quorum signs at each restored voucher | Sound without clocks, but a mesh of 140 gateways would need about 70 rounds |
+| Dated votes alone | A restored machine's clock may have gone back too, and old votes then look new |
+| Only a reseat | Sound, but takes 7 of 9 admins and two rounds for every move to a new disk. It remains the way out |
+| A field in the answer that says "restored" | The previous release refuses unknown fields. It understands silence |
+
+**Cost.** A restored sole voucher, or two restored vouchers of three, stay down until a quorum signs. Only the first case was so before, and only while a device was off.
+
+**What remains.** If the admins' vote records are restored with the voucher, and the devices that know more stay off, nothing holds a trace of the lost entries.
+A restored voucher of the previous release still answers polls.
+
+**A wrong guess.** The fresh quorum was thought to be enough, because "one of them would have refused". With five admins on real daemons, the shared admin's tool did not refuse: it had cast the first vote, and never seen the result.
