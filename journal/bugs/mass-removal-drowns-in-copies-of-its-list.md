@@ -4,10 +4,12 @@
 
 **Cause.** The gateway and every border asked each hub for the list, and pulled its entry too. The full uplink made hubs seem silent, and each new link brought more copies.
 
-**Fix.** Summaries off site ask for abridged orders, and say when their sender holds a long list. A device draws one copy at a time, and borders leave the first 10 to 18 s to their gateway.
+**Attempted fix.** Summaries off site ask for abridged orders, and say when their sender holds a long list. A device draws one copy at a time, and borders leave the first 10 to 18 s to their gateway.
 
 **Cost.** If the gateway withholds a long list, its site hears 10 s later.
 
 **Tests.** `TestALongListCrossesASitesUplinkOnce`, `TestABorderFetchesALongListThatItsGatewayWithholds`.
 
 **Wrong turns.** Pacing only the requests for the list changed nothing: the clinic still received 1,970 kB. A trace showed that most copies were answers to pulls.
+
+**Still open.** With pulls paced too, the clinic took 56 s on a busy machine. That run was not traced.
