@@ -137,6 +137,7 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 	case v.keeper == nil || !v.member(from):
 		return fmt.Errorf("%w: until its reseat is accepted, a new voucher may only sync and vote", wire.ErrStranger)
 	case m.Lease != nil:
+		v.noticeFork(from, m.Lease)
 		return v.keeper.Receive(now, from, *m.Lease)
 	case m.Secret != nil:
 		v.ring.Receive(from, *m.Secret)

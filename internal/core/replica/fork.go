@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"fmt"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
+)
+
+// noticeFork compares the head that a voucher states with the entry that this device has accepted there.
+// Of two devices that differ, the one with the longer log can tell. Other members' words could be a thief's.
+func (v *vouching) noticeFork(from wire.Key, m *lease.Message) {
+	var theirs lease.Standing
+	switch {
+	case m.Answer != nil:
+		theirs = m.Answer.Standing
+	case m.Reply != nil && m.Reply.Grant.Voucher == from:
+		theirs = m.Reply.Grant.Standing
+	}
+	l := v.r.ledger
+	if theirs.Head == (wire.Hash{}) || theirs.Head == l.Head().Hash {
+		return
+	}
+	if theirs.Position > v.r.position() || !l.Roster().Authority().IsVoucher(from) {
+		return
+	}
+	if ours, held := l.Record(theirs.Position); held && ours.Entry.Header.Hash() != theirs.Head {
+		v.r.problem(fmt.Errorf("the log has FORKED: at position %d this device has accepted %s, and the voucher %s has accepted %s; "+
+			"devices now disagree about who belongs, so compare 'qmesh log' at both, and sign nothing but removals",
+			theirs.Position, ours.Entry.Header.Hash().Short(), l.Roster().Label(from), theirs.Head.Short()))
+	}
+}
