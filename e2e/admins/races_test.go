@@ -294,10 +294,10 @@ func TestRestoredKeyDoesNotSignTwice(t *testing.T) {
 	first := c.backs([]int{1}, "clinic1-1", "clinic1-3")
 	c.sees("clinic2-1", first, 1)
 	restore()
-	r := c.TrySign("admin1", "clinic2-1", "add", c.Request("clinic2-3"), "--network", "flat")
-	if r.Exit != 0 || !strings.Contains(r.Stderr, "Took back 1 vote") {
-		t.Fatalf("%+v", r)
-	}
+	add := []string{"add", c.Request("clinic2-3"), "--network", "flat"}
+	c.refused(1, "clinic2-1", "qmesh recover", add...)
+	c.as(1, "clinic2-1", "recover")
+	c.as(1, "clinic2-1", add...)
 	c.each([]int{2, 3, 4, 5}, "clinic2-1", "approve", "--all")
 	c.admitted("clinic1-3", "clinic2-3")
 	c.nobodyBlamed()

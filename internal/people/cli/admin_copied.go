@@ -16,7 +16,7 @@ import (
 const mostAsked = 256
 
 // signCaughtUp is sign, and if that held a vote back because the record is a copy, sign again once it has caught up.
-// So an order never waits for that.
+// So an order never waits for that. It is for agents, which sign only at members. A person may have signed at any computer, so only they can say.
 func (s *sitting) signCaughtUp(ctx context.Context, d decision, o signer.Options) (signer.Result, api.Outcome, error) {
 	result, first, err := s.signInTime(ctx, d, o)
 	if err != nil || !errors.Is(result.Held, signer.ErrOldRecord) {

@@ -263,7 +263,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 		if tried == s.ledger.Head().Hash {
 			return false, nil
 		}
-		result, outcome, err := s.signCaughtUp(ctx, d, signer.Options{})
+		result, outcome, err := s.signInTime(ctx, d, signer.Options{})
 		held, barred, tried = result.Held, append(barred, outcome.Barred...), s.ledger.Head().Hash
 		// A removal's order is out already, and must not wait for a seal.
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
