@@ -136,7 +136,13 @@ func TestAStolenDeviceCannotFloodTheAdmins(t *testing.T) {
 	laptops[3].mustReport(thief.name)
 	m.await("an honest report to spread", time.Second, every(holding(reports.Quota+1), m.devices...))
 	gateways[1].take(m.order(thief.name))
-	m.await("its reports to end with it", time.Second, every(holding(0), gateways...))
+	m.await("the report on it to end", time.Second, every(holding(reports.Quota), gateways...))
+	for _, r := range gateways[0].OpenReports() {
+		if err := gateways[0].hearReports(laptops[1], m.dismissal("admin1", r)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.await("its own reports to be dismissed", time.Second, every(holding(0), gateways...))
 }
 
 func TestAPeerThatWasBehindGetsTheReportLater(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	// MaxClosed is how many reports that a removal has closed are kept as evidence, newest first.
 	MaxClosed = 1024
 	// MaxDismissed is how many of a member's reports may be dismissed before it can file no more.
-	// Each is kept while it could be replayed, which is until one of its two devices is removed.
+	// Each is kept while it could be replayed, which is until the reported device is removed.
 	MaxDismissed = 2048
 )
 
@@ -93,9 +93,17 @@ func (f Facts) reportable(key wire.Key) bool {
 	return listed && (outdated || !f.Barred(key))
 }
 
-// current lets a stolen device's own reports end with it.
-func (f Facts) current(e *Entry) bool {
-	return f.reportable(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
+// current ignores what has become of the reporter: a theft is no less real once the computer that reported it is gone.
+func (f Facts) current(e *Entry) bool { return f.reportable(e.Report.Claim.Device) }
+
+// heeds reports whether a report counts when it comes from a peer. A removed device files none, but others pass on those that it filed.
+func (f Facts) heeds(reporter, from wire.Key) bool {
+	_, listed := f.Roster.Member(reporter)
+	_, removed := f.Roster.Removed(reporter)
+	if from == reporter {
+		return f.member(reporter)
+	}
+	return listed || removed
 }
 
 func (f Facts) keepsOpen(e *Entry) bool { return e.Dismissal == nil && f.current(e) }
@@ -241,13 +249,13 @@ func (b *Book) FileIf(self wire.Signer, c Claim, admit func(open []wire.Hash) er
 }
 
 // take adds a report that is not held.
-func (b *Book) take(id wire.Hash, r Report) error {
+func (b *Book) take(from wire.Key, id wire.Hash, r Report) error {
 	e := &Entry{Version: Version, Report: r, Arrival: b.arrivals + 1, Length: b.facts.Length}
 	own := func(other *Entry) bool {
 		return other.Report.Claim.Reporter == r.Claim.Reporter && b.facts.current(other)
 	}
 	switch {
-	case !b.facts.keepsOpen(e):
+	case !b.facts.keepsOpen(e), !b.facts.heeds(r.Claim.Reporter, from):
 		return fmt.Errorf("%w: a report is by one current member, on another", roster.ErrNotMember)
 	case len(lists.Filter(b.open, own)) >= Quota:
 		return fmt.Errorf("%w: this device has %d reports open, which is the most; phone an admin", ErrQuota, Quota)

@@ -67,7 +67,9 @@ func TestASiteFilesOneReportOnAnOutdatedBar(t *testing.T) {
 func TestTheReportThatLedToAnOutdatedRemovalOpensAgain(t *testing.T) {
 	d := newDevice()
 	theft := d.report("clinic-1-device-3", phone, 1)
-	want(t, d.hear(theft, d.report(phone, nurse, 1)), nil)
+	lie := d.report(phone, nurse, 1)
+	want(t, d.hear(theft, lie), nil)
+	want(t, d.Receive(peer, d.dismissal("admin1", lie)), nil)
 	d.barred[d.org.Key(phone)] = true
 	d.outdate()
 	d.wantReportsOn(t)

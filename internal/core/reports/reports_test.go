@@ -97,7 +97,7 @@ func TestOnlyAMembersOwnReportOnAMemberIsTaken(t *testing.T) {
 	}
 }
 
-func TestAReportersQuotaEndsWithIt(t *testing.T) {
+func TestAReportersQuotaOutlastsIt(t *testing.T) {
 	d := newDevice()
 	for i := range Quota {
 		want(t, d.hear(d.report(phone, nurse, i)), nil)
@@ -106,8 +106,30 @@ func TestAReportersQuotaEndsWithIt(t *testing.T) {
 	honest := d.report(nurse, "clinic-1-device-3", 0)
 	want(t, d.hear(honest), nil)
 	d.barred[d.org.Key(phone)] = true
+	d.restart()
+	want(t, d.hear(d.report(phone, nurse, Quota)), ErrQuota)
+	for i := range Quota {
+		want(t, d.Receive(peer, d.dismissal("admin1", d.report(phone, nurse, i))), nil)
+	}
+	_, err := d.File(d.org.Signer(phone), Claim{Device: d.org.Key(nurse), Time: Quota})
+	want(t, err, roster.ErrNotMember)
 	if d.restart(); !slices.Equal(d.Waiting(), []Report{honest}) {
-		t.Errorf("a removed device's reports still wait: %v", d.Waiting())
+		t.Errorf("a removed device's dismissed reports still wait: %v", d.Waiting())
+	}
+}
+
+func TestAReportOutlivesItsReporter(t *testing.T) {
+	d, late := newDevice(), newDevice()
+	theft := d.report(nurse, phone, 1)
+	want(t, d.hear(theft), nil)
+	for _, at := range []*device{d, late} {
+		at.org.Append(at.org.Remove(nurse))
+		at.barred[at.org.Key(nurse)] = true
+		at.restart()
+	}
+	want(t, late.hear(d.Waiting()...), nil)
+	if !slices.Equal(late.Waiting(), []Report{theft}) {
+		t.Errorf("%v are open, and %v at a device that was off", d.Waiting(), late.Waiting())
 	}
 }
 

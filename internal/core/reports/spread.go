@@ -43,7 +43,7 @@ func (b *Book) Receive(from wire.Key, m Message) (refusal error) {
 	for _, r := range m.Reports {
 		id := r.Claim.ID()
 		if e := b.byID[id]; e == nil {
-			err := b.take(id, r)
+			err := b.take(from, id, r)
 			if refusal = cmp.Or(refusal, err); err == nil {
 				news.Reports = append(news.Reports, r)
 			}
