@@ -66,7 +66,7 @@ func ServeFront(ctx context.Context, l net.Listener, https bool, desk Channels) 
 	}
 	proxy := &httputil.ReverseProxy{
 		Transport:    pages,
-		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "desk" },
+		Rewrite:      toDesk,
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
 	server := newServer(proxy)
@@ -74,6 +74,14 @@ func ServeFront(ctx context.Context, l net.Listener, https bool, desk Channels) 
 	go server.Serve(l) //nolint:errcheck // it ends only when closed
 	<-ctx.Done()
 	return server.Close()
+}
+
+// toDesk drops the body of a download. That would lie unread in the window that all uploads share, for as long as the visitor is slow.
+func toDesk(r *httputil.ProxyRequest) {
+	r.Out.URL.Scheme, r.Out.URL.Host = "http", "desk"
+	if r.Out.Method == http.MethodGet {
+		r.Out.Body, r.Out.ContentLength, r.Out.TransferEncoding = nil, 0, nil
+	}
 }
 
 func borrowCertificate(ctx context.Context, lender *http.Client, challenge bool) (*tls.Certificate, error) {
@@ -103,10 +111,17 @@ func serveChannel(conn net.Conn, h http.Handler) {
 	_ = server.Serve(&onlyConn{conn: conn}) // it returns at the second Accept, and leaves the first connection served
 }
 
+// answerWindow is how much of one answer the front holds for a slow visitor. A full crowd takes a small part of the channel's own window.
+const answerWindow = 64 << 10
+
 // callChannel calls broken when the channel ends.
 func callChannel(ctx context.Context, conn net.Conn, broken func()) (*http.ClientConn, error) {
 	dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
-	client, err := (&http.Transport{Protocols: multiplexed(), DisableCompression: true, DialContext: dial}).NewClientConn(ctx, "http", "desk:80")
+	transport := &http.Transport{
+		Protocols: multiplexed(), DisableCompression: true, DialContext: dial,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: answerWindow},
+	}
+	client, err := transport.NewClientConn(ctx, "http", "desk:80")
 	if err != nil {
 		return nil, err
 	}
