@@ -98,11 +98,16 @@ func Open(all []*Authority, closedBy uint64, kept ...uint64) []*Authority {
 }
 
 func (a *Authority) outgrownBy(later *Authority) bool {
+	return len(later.Admins)/2+1 >= 2*a.K || a.RetiredBy(later)
+}
+
+// RetiredBy reports whether a whole quorum of a is no longer among the admins of later.
+func (a *Authority) RetiredBy(later *Authority) bool {
 	retired := 0
 	for _, admin := range a.Admins {
 		if !later.Has(admin) {
 			retired++
 		}
 	}
-	return len(later.Admins)/2+1 >= 2*a.K || retired >= a.K
+	return retired >= a.K
 }

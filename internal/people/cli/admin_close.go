@@ -96,10 +96,15 @@ func (s *sitting) withClosing(ctx context.Context, c roster.Change) (_ roster.Ch
 	}
 	// No removal waits for a roll call.
 	due := signer.FormerPower(s.ledger) != "" && !c.Close && len(c.Remove) == 0
-	switch {
-	case !due && len(outgrown) == 0:
+	if !due && len(outgrown) == 0 {
 		return c, false, nil
-	case s.everySiteIsLevel(ctx, len(outgrown) == 0):
+	}
+	var level bool
+	if s.view.RetiresAQuorum(c) { // retired keys must not keep their power for the sake of a laptop that is off
+		level = s.checkSitesKnowTheAdmins(ctx, "") == nil
+	}
+	switch {
+	case level || s.everySiteIsLevel(ctx, len(outgrown) == 0):
 		c.Close = c.Close || due
 		return c, due, nil
 	case !s.force:
