@@ -8,6 +8,7 @@ Seals, grants and answers to polls each had their own idea of when a restore was
 1. Enough vouchers that do answer have been heard to include one of every quorum that it was in.
 2. A whole quorum of admins has voted for one entry at this device since it started.
 3. A whole quorum's votes for one entry are dated since it started, and one voucher answers. For a reseat, no voucher need answer.
+4. At a sole voucher, such votes are dated from a minute before the start, every device answers with nothing newer, and most of them (two at least) have kept their disks.
 
 Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.
 That admin's tool refuses an older log, or sends its old vote again. An entry may have been sealed if its old votes and the admins who have not voted since make a quorum.
@@ -27,3 +28,8 @@ That admin's tool refuses an older log, or sends its old vote again. An entry ma
 A restored voucher of the previous release still answers polls.
 
 **A wrong guess.** The fresh quorum was thought to be enough, because "one of them would have refused". With five admins on real daemons, the shared admin's tool did not refuse: it had cast the first vote, and never seen the result.
+
+**The fourth proof came later.** Without it, `scenarios/independent/one-gateway.yaml` failed: admins who sign at a laptop could never wake a sole voucher.
+The devices' word alone was rejected again, because a removal that was signed at the gateway overnight is on no other disk. Votes of any age were rejected, because a laptop may hold an entry whose seal it missed.
+The minute is the allowance for clocks that votes from the future already had. The scenario relies on it, since its admins sign two seconds before the start.
+It is the weakest proof: a change is lost if it was made after those votes, within that minute, and reached no device that kept its disk.

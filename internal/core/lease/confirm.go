@@ -93,6 +93,9 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if _, asked := k.roll[from]; asked {
 		k.roll.raise(from, made)
 	}
+	if k.mustering() {
+		k.countMuster(from, a.Standing)
+	}
 	if !k.facts.counts(from) || k.facts.outdated(a.Standing) {
 		return nil
 	}

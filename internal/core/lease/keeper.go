@@ -156,6 +156,7 @@ type Keeper struct {
 	holder     holder
 	confirm    confirmer
 	granter    granter
+	muster     muster
 	relay      relay
 	lender     lender
 	courier    courier
@@ -182,6 +183,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
+	k.muster = muster{kept: map[wire.Key]bool{}}
 	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
 	k.lender.served, k.timekeeper.started = longAgo, now.Boot
 	k.facts.lists, k.courier.partial = map[wire.Hash]List{}, map[wire.Key]partialList{}
@@ -283,10 +285,15 @@ func (k *Keeper) answer() Standing {
 	if k.forgetful() {
 		return Standing{Digest: unsure}
 	}
-	return k.standingAt(k.vouchedClock(), k.now.Boot)
+	s := k.standingAt(k.vouchedClock(), k.now.Boot)
+	if k.cfg.Restored && k.plain(k.self) {
+		s.Digest = unsure
+	}
+	return s
 }
 
-// unsure is the Digest in the answers of a forgetful sealer. No device holds it, so no release is confirmed by one.
+// unsure is the Digest in the answers of a device that has yet to catch up after a restore.
+// No device holds it, so no release is confirmed by one.
 var unsure = wire.Digest("unsure/1", 0)
 
 // Restored reports whether the disk is an old one, and the device has yet to catch up.
@@ -307,7 +314,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.stepRelay()
 	wake := pace.Never
 	if k.facts.counts(k.self) {
-		wake = min(k.stepConfirm(), k.stepGrants())
+		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
 	return min(wake, k.stepCheckIn(), k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())

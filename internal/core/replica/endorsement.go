@@ -12,7 +12,7 @@ import (
 )
 
 // An endorsement is the admins' word that a restored voucher's log is current, for when too few other vouchers can give theirs.
-// Devices cannot: they may all be as old, and the one that answers last may be the stolen one.
+// Devices alone cannot: they may all be as old, and the one that answers last may be the stolen one.
 //
 // A quorum that votes after the restore shares an admin with the quorum of every entry that the disk has lost.
 // That admin's tool either refuses, having seen the entry accepted, or sends its vote again, which makes the entry a rival.
@@ -20,11 +20,26 @@ type endorsement struct {
 	started time.Duration
 	// here holds, by entry, the admins who have voted at this device since then.
 	here map[wire.Hash][]wire.Key
+	// stored holds the saved entries that were on the disk, which are old whatever their dates.
+	stored []wire.Hash
 	// given is set by the first entry that endorses the log, and alone by one that needs no voucher's word beside it.
 	given, alone bool
 	// parent is the position that the log must reach before any grant. The entry
 	// itself need not be accepted, since a disk that takes no writes cannot seal it.
 	parent uint64
+}
+
+// clocksDiffer is how far an admin's clock may be from this device's.
+const clocksDiffer = time.Minute
+
+func newEndorsement(l *chain.Ledger, now time.Duration) endorsement {
+	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}}
+	for _, n := range l.Nodes() {
+		if n.Saved {
+			e.stored = append(e.stored, n.Hash)
+		}
+	}
+	return e
 }
 
 // countEndorsements takes the news of a local command.
@@ -37,7 +52,7 @@ func (v *vouching) countEndorsements(news chain.News) {
 		votes = append(votes, record.Votes...)
 	}
 	// A command is one admin's, and its tool also sends old votes that the device lacks: others', and its own.
-	votes = lists.Filter(votes, func(vote chain.Vote) bool { return vote.Time().IsZero() || v.castSinceTheStart(vote) })
+	votes = lists.Filter(votes, func(vote chain.Vote) bool { return vote.Time().IsZero() || v.fresh(vote) })
 	for _, vote := range votes {
 		anothers := func(other chain.Vote) bool { return other.Entry == vote.Entry && other.Admin != vote.Admin }
 		if !v.castHere(vote) && !slices.ContainsFunc(votes, anothers) {
@@ -51,53 +66,73 @@ func (v *vouching) castHere(vote chain.Vote) bool {
 	return slices.Contains(v.endorsement.here[vote.Entry], vote.Admin)
 }
 
-// castSinceTheStart goes by the second that a vote states. A vote from the future is an old one on a machine whose clock has gone back.
-func (v *vouching) castSinceTheStart(vote chain.Vote) bool {
-	const phonesLead = time.Minute
+// castSince reports whether a vote was cast since a time on the boot clock, by the second that it states.
+// A vote from the future is an old one on a machine whose clock has gone back.
+func (v *vouching) castSince(vote chain.Vote, since time.Duration) bool {
 	cast, now := vote.Time(), v.r.now
-	start := now.Wall.Add(v.endorsement.started - now.Boot).Truncate(time.Second)
-	return !cast.Before(start) && !cast.After(now.Wall.Add(phonesLead))
+	return !cast.Before(now.Wall.Add(since-now.Boot).Truncate(time.Second)) && !cast.After(now.Wall.Add(clocksDiffer))
+}
+
+func (v *vouching) fresh(vote chain.Vote) bool {
+	return v.castHere(vote) || v.castSince(vote, v.endorsement.started)
+}
+
+// recent reports whether a vote may be fresh, if its admin's clock is behind.
+func (v *vouching) recent(vote chain.Vote) bool {
+	return v.castHere(vote) || v.castSince(vote, v.endorsement.started-clocksDiffer)
 }
 
 // endorsed returns how many other vouchers must still show that the log is current, if that is fewer than usual after a restore.
-// Only clocks tell that votes which were cast elsewhere are new, so those need one. A reseat has given up on the other vouchers.
+// Only clocks tell that votes which were cast elsewhere are new, so those need one, or where there is no other, a muster of the devices.
+// A reseat has given up on the other vouchers.
 func (v *vouching) endorsed() (witnesses int, ok bool) {
 	e, l := &v.endorsement, v.r.ledger
 	if !v.mayLackVotes() || e.alone || len(v.seats) == 0 {
 		return 0, true
 	}
-	for _, n := range l.Nodes() {
-		ballot, sealable := l.Ballot(n)
-		if !sealable || !lists.Every(n.Votes, v.fresh) {
-			continue
-		}
-		reseats := ballot.Set != l.Head().Vouchers().ID
-		if !reseats && v.rival(n) != nil {
-			continue
-		}
+	for _, n := range v.endorsing(v.fresh) {
 		e.given, e.parent = true, n.Header.Position-1
-		e.alone = reseats || lists.Every(n.Votes, v.castHere)
+		e.alone = v.reseats(n) || lists.Every(n.Votes, v.castHere)
 		if e.alone {
+			return 0, true
+		}
+	}
+	if len(l.Head().Vouchers().Keys) == 1 && v.keeper != nil {
+		if entries := v.endorsing(v.recent); v.keeper.Muster(len(entries) > 0) {
+			e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
 			return 0, true
 		}
 	}
 	return 1, e.given
 }
 
-func (v *vouching) fresh(vote chain.Vote) bool { return v.castHere(vote) || v.castSinceTheStart(vote) }
+// endorsing returns the entries that have a quorum of new votes, and no rival.
+func (v *vouching) endorsing(isNew func(chain.Vote) bool) []*chain.Node {
+	return lists.Filter(v.r.ledger.Nodes(), func(n *chain.Node) bool {
+		if _, sealable := v.r.ledger.Ballot(n); !sealable || slices.Contains(v.endorsement.stored, n.Hash) {
+			return false
+		}
+		return lists.Every(n.Votes, isNew) && (v.reseats(n) || v.rival(n, isNew) == nil)
+	})
+}
+
+func (v *vouching) reseats(n *chain.Node) bool {
+	ballot, _ := v.r.ledger.Ballot(n)
+	return ballot.Set != v.r.ledger.Head().Vouchers().ID
+}
 
 // rival returns an entry that n passes over, and that may have been sealed before the restore:
 // its old votes make a quorum with the admins who have not voted since.
-func (v *vouching) rival(n *chain.Node) *chain.Node {
+func (v *vouching) rival(n *chain.Node, isNew func(chain.Vote) bool) *chain.Node {
 	l, present := v.r.ledger, map[wire.Key]bool{}
 	for _, other := range l.Nodes() {
-		for _, vote := range lists.Filter(other.Votes, v.fresh) {
+		for _, vote := range lists.Filter(other.Votes, isNew) {
 			present[vote.Admin] = true
 		}
 	}
 	absent := len(l.Roster().Authority().Admins) - len(present)
 	for _, other := range l.Nodes() {
-		old := lists.Filter(other.Votes, func(vote chain.Vote) bool { return present[vote.Admin] && !v.fresh(vote) })
+		old := lists.Filter(other.Votes, func(vote chain.Vote) bool { return present[vote.Admin] && !isNew(vote) })
 		if other != n && !l.Extends(n.Ref(), other.Ref()) && len(old)+absent >= other.Needs() {
 			return other
 		}
@@ -121,7 +156,7 @@ func (v *vouching) unprovenWarnings() []string {
 		if v.endorsement.given || !n.Saved || !lists.Every(n.Votes, v.fresh) {
 			continue
 		}
-		if lost := v.rival(n); lost != nil {
+		if lost := v.rival(n, v.fresh); lost != nil {
 			return append(warnings, fmt.Sprintf("the admins have signed, but another entry may have been accepted at position %d before the restore; "+
 				"connect a device that holds the newer log, or have the other admins sign a change here too, or run 'qmesh reseat' here", lost.Header.Position))
 		}

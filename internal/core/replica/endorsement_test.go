@@ -82,3 +82,33 @@ func TestARestoredVoucherThatOthersLeaseStaysUnprovenThroughARestart(t *testing.
 		t.Error("it has forgotten that it may lack votes")
 	}
 }
+
+func TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices(t *testing.T) {
+	for name, c := range map[string]struct {
+		laptops, off, restored int
+		age                    time.Duration
+		wakes                  bool
+	}{
+		"all answer":          {laptops: 4, restored: 1, age: 2 * time.Second, wakes: true},
+		"one is off":          {laptops: 4, off: 1},
+		"half are restored":   {laptops: 4, restored: 2},
+		"there is only one":   {laptops: 1},
+		"the votes are stale": {laptops: 4, age: 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1, c.laptops+1)
+			gateways, laptops := m.clinics(1, c.laptops+1)
+			g, on := gateways[0], laptops[:c.laptops-c.off]
+			g.restore(g.disk.Backup())
+			for _, d := range laptops[1:][:c.restored] {
+				d.restore(d.disk.Backup())
+			}
+			m.isolate(append([]*device{g}, on...)...)
+			m.link(g, on...)
+			on[0].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall.Add(-c.age))
+			if m.run(time.Minute, g.leased) != c.wakes || m.run(time.Second, g.atHead) != c.wakes {
+				t.Errorf("leased is %t, and sealed is %t", g.leased(), g.atHead())
+			}
+		})
+	}
+}

@@ -67,7 +67,7 @@ type vouching struct {
 }
 
 func openVouching(r *Replica, now clock.Time) error {
-	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: endorsement{started: now.Boot, here: map[wire.Hash][]wire.Key{}}}
+	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: newEndorsement(r.ledger, now.Boot)}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
