@@ -1,6 +1,8 @@
 package desks
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -99,4 +101,27 @@ func TestTheSpareLinkBringsBackAKeyUnderAPassphrase(t *testing.T) {
 	p.Click("Approve")
 	p.Type("Your passphrase", passphrase+"\r")
 	d.counts(id, true)
+}
+
+func TestNoTapSignsALineThatIsFoldedAway(t *testing.T) {
+	d, p := openPage(t, `{seed: 60, admins: 3, sites: [{name: clinic, count: 4, devices: 5}]}`)
+	first := d.Sign("admin1", atDesk, "edit", "clinic4-3", "--tag", "imaging")
+	d.Sign("admin1", atDesk, "edit", "clinic4-4", "--tag", "imaging")
+	edit := []string{"edit", "--tag", "records"}
+	for i := range 13 {
+		edit = append(edit, fmt.Sprintf("clinic%d-%d", 1+i/4, 1+i%4))
+	}
+	p.Do(chromedp.EmulateViewport(390, 4000))
+	long := d.Sign("admin1", atDesk, edit...)
+	p.See("more line", "That leaves out 1 that you have not seen")
+	p.Click("Approve all 2 above")
+	d.counts(first, true)
+	p.Miss("Signing…", "Approve all")
+	p.Click("Approve")
+	p.See("folded away, so nothing was signed", "clinic4-1")
+	if slices.Contains(d.signers(long), "admin4") {
+		t.Fatal("it signed a line that was never shown")
+	}
+	p.Click("Approve")
+	d.counts(long, true)
 }

@@ -25,11 +25,19 @@ function cutOff({ device, cut_off: counted, uncounted }) {
 function draw(card, { decide, recall }) {
   const { note, rejects, recalled } = card.unsent ?? {};
   const [approve, reject] = note && !recalled ? (rejects ? [card.approve] : [null, card.reject]) : [card.approve, card.reject];
-  const offer = (spec, tap) => tap && action(spec, tap.label, () => decide([tap], [card.name]));
+  const lines = card.lines && el("div.lines", list(card.lines, 12, sentence));
+  const answer = (tap) => {
+    const folded = !tap.rejects && !tap.votes && lines?.querySelector("details:not([open])");
+    if (!folded) return decide([tap], [card.name]);
+    folded.open = true;
+    folded.firstChild.scrollIntoView({ block: "center" });
+    alert("action", "warn", "part of this change was folded away, so nothing was signed. Read the rest, and tap again");
+  };
+  const offer = (spec, tap) => tap && action(spec, tap.label, () => answer(tap));
   return el(card.urgent ? "div.card.alert.bad" : card.removed ? "div.card.alert.good" : "div.card",
     el("div.spread", el("h3", card.title), card.id && Object.assign(el("code.muted", card.id), { id: card.id })),
     card.device && labels(card.device),
-    list(card.lines, 12, sentence),
+    lines,
     few(card.reasons ?? [], 5, (reason) => el("blockquote", reason)),
     (card.warnings ?? []).map((warning) => el("p.warning", warning)),
     card.effects && el("div.muted", list(card.effects, 4)),
@@ -41,13 +49,13 @@ function draw(card, { decide, recall }) {
     note && !recalled && !approve && !reject && action("button.quiet", "Do not send it", recall));
 }
 
-// A card has been seen once both its title and its button have been on the screen, with the words that it has now.
+// A card has been seen once its title, each line of what it signs and its button have been on the screen, with the words that it has now.
 const seen = new Set();
-const parts = (card) => ["h3", "button"].map((part) => [part, `${part} ${card.approve.item} ${card.approve.read}`]);
-const wasSeen = (card) => parts(card).every(([, name]) => seen.has(name));
+const parts = (card) => ["title", "button", ...(card.lines ?? []).keys()].map((part) => `${part} ${card.approve.item} ${card.approve.read}`);
+const wasSeen = (card) => parts(card).every((name) => seen.has(name));
 let redraw;
 const watcher = new IntersectionObserver((entries) => {
-  for (const { target } of entries.filter((entry) => entry.intersectionRatio > 0.5)) seen.add(target.dataset.seen);
+  for (const { target } of entries.filter((entry) => entry.intersectionRatio > 0.5 && !entry.target.closest("details:not([open])"))) seen.add(target.dataset.seen);
   redraw();
 }, { threshold: 0.51 });
 
@@ -71,9 +79,10 @@ export function showCards(container, cards, taps) {
   };
   const watched = (card) => {
     const node = draw(card, taps);
-    for (const [part, name] of ordinary.includes(card) ? parts(card) : []) {
-      node.querySelector(part).dataset.seen = name;
-      watcher.observe(node.querySelector(part));
+    const shown = [node.querySelector("h3"), node.querySelector("button"), ...node.querySelectorAll(".lines li")];
+    for (const [i, name] of (ordinary.includes(card) ? parts(card) : []).entries()) {
+      shown[i].dataset.seen = name;
+      watcher.observe(shown[i]);
     }
     return node;
   };
@@ -82,7 +91,7 @@ export function showCards(container, cards, taps) {
     const all = routine.map((card) => card.approve);
     nodes.push(Object.assign(keep([all, others, unseen], () => el("div.stack", action("button.good", `Approve all ${all.length} above`, () => taps.decide(all, routine.map((card) => card.name))),
       others > 0 && el("p.muted", `That leaves out ${number(others)} with a removal, a warning or your rejection.`),
-      unseen > 0 && el("p.muted", `That leaves out ${number(unseen)} that you have not seen: scroll up.`))), { identity: JSON.stringify(all) }));
+      unseen > 0 && el("p.muted", `That leaves out ${number(unseen)} that you have not seen in full: scroll up, and unfold any lines.`))), { identity: JSON.stringify(all) }));
   }
   for (const node of [...container.children]) {
     if (nodes.includes(node)) continue;
