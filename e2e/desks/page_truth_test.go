@@ -125,3 +125,21 @@ func TestNoTapSignsALineThatIsFoldedAway(t *testing.T) {
 	p.Click("Approve")
 	d.counts(long, true)
 }
+
+func TestATakeBackThatArrivesLateIsToldWhatHoldsThen(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	d.change("edit", "clinic3-2", "--tag", "phone")
+	d.Settle()
+	d.change("set", "quarantine", "1", "--tag", "phone")
+	d.Settle()
+	report := strings.TrimSpace(d.Run("clinic1-2", "report", "clinic3-2"))
+	p.Click("Approve the removal")
+	p.See("Suspended by the approval of admin4")
+	p.drop(isPost)
+	p.Click("Take my approval back")
+	p.See("Your rejection may not have arrived")
+	d.Sign("admin2", atDesk, "approve", d.Sign("admin1", atDesk, "approve", report))
+	p.drop("false")
+	p.See("But clinic3-2 is removed for good")
+	p.Miss("works again")
+}

@@ -24,6 +24,9 @@ type state struct {
 	Alone string       `json:"alone,omitempty"`
 	Cards []card       `json:"cards"`
 	Found wallet.Found `json:"found"`
+	// Standing says what holds now of the devices that the page names as "spared". Lost means that one of them is removed.
+	Standing []string `json:"standing,omitempty"`
+	Lost     bool     `json:"lost,omitempty"`
 }
 
 type card struct {
@@ -94,8 +97,20 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 		}
 	}
 	s.Found = wallet.Find(l, r.FormValue("find"))
+	s.follow(l, r.Form["spared"], r.Form["suspended"])
 	data, err := json.Marshal(s)
 	return unlessHeld(w, r, data, err)
+}
+
+// follow fills in Standing and Lost.
+func (s *state) follow(l *chain.Ledger, spared, suspended []string) {
+	for _, text := range spared[:min(len(spared), wallet.MaxSpared)] {
+		var key wire.Key
+		if key.UnmarshalText([]byte(text)) == nil {
+			s.Standing = append(s.Standing, wallet.Standing(l, key, slices.Contains(suspended, text)))
+			s.Lost = s.Lost || l.Barred(key)
+		}
+	}
 }
 
 // annotate adds to a card what only the desk can know.

@@ -122,9 +122,16 @@ type Signed struct {
 	Dismissals [][]byte `json:"dismissals"`
 	// Held says why something approved could not be signed yet.
 	Held string `json:"held"`
-	// Outcome says what a rejection comes to once it is delivered, since that may take its card away.
+	// Outcome says what a rejection did, since that may take its card away. It holds only what stays true.
 	Outcome string `json:"outcome"`
+	// Spared holds the first few devices whose removal was rejected, and Suspended those of them that were suspended.
+	// The page asks where they stand whenever it shows the Outcome: see Standing.
+	Spared    []wire.Key `json:"spared,omitempty"`
+	Suspended []wire.Key `json:"suspended,omitempty"`
 }
+
+// MaxSpared bounds Signed.Spared.
+const MaxSpared = 3
 
 // decide records what some taps ask for, or refuses them all.
 // It returns the devices whose removal was rejected.
@@ -164,23 +171,24 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 	return spared, s.Approve(approved...)
 }
 
-// outcome tells what a rejection does to some devices, given the ledger before and after it.
-func outcome(before, after *chain.Ledger, tap Tap, spared []wire.Key) string {
-	const most = 3
-	lines := []string{"You rejected it."}
-	if len(tap.Dismiss) > 0 {
-		lines = append(lines, "The report is closed as a false alarm, for every admin.")
+func outcome(rejection Tap) string {
+	if len(rejection.Dismiss) > 0 {
+		return "You rejected it. The report is closed as a false alarm, for every admin."
 	}
-	for _, key := range spared[:min(len(spared), most)] {
-		switch told := account.Now(after, key); {
-		case after.Barred(key):
-		case told.Standing() != "":
-			lines = append(lines, "But "+told.Standing()+".")
-		case len(before.Suspenders(key)) > 0:
-			lines = append(lines, told.Device+" works again.")
-		}
+	return "You rejected it."
+}
+
+// Standing says what holds now of a device whose removal the admin has rejected, if there is anything to say.
+func Standing(l *chain.Ledger, key wire.Key, wasSuspended bool) string {
+	switch told := account.Now(l, key); {
+	case l.Barred(key):
+		return "But " + told.Device + " is removed for good."
+	case told.Standing() != "":
+		return "But " + told.Standing() + "."
+	case wasSuspended:
+		return told.Device + " works again."
 	}
-	return strings.Join(lines, " ")
+	return ""
 }
 
 // decided reports whether it is too late to reject an item.
@@ -213,13 +221,14 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 	if err != nil {
 		return Signed{}, err
 	}
-	signed := Signed{Record: w.Key.encodeRecord(s.Record)}
+	signed := Signed{Record: w.Key.encodeRecord(s.Record), Spared: spared[:min(len(spared), MaxSpared)]}
+	signed.Suspended = lists.Filter(signed.Spared, func(key wire.Key) bool { return len(w.ledger.Suspenders(key)) > 0 })
 	if !result.Bundle.Empty() {
 		signed.Bundle = result.Bundle.Encode()
 	}
 	for _, tap := range taps {
 		if tap.Rejects {
-			signed.Outcome = outcome(w.ledger, s.Ledger, tap, spared)
+			signed.Outcome = outcome(tap)
 		}
 		for _, report := range tap.Dismiss {
 			dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)

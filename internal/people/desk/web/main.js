@@ -48,21 +48,23 @@ async function drawCards() {
   showCards(cards, shown.map(mark), { decide, recall: () => recall().then(drawCards).then(() => wake()) });
 }
 
-// tell says what came of a rejection whose card has gone, until there is news of that device.
+// tell says what holds after a rejection whose card has gone, until that card has news.
 // Nothing has come of it at the other clinics until the desk has been in touch with them.
-function tell(alone) {
+function tell({ alone, standing = [], lost }) {
   const about = ({ cards: names }) => shown.filter((card) => names.includes(card.name));
   if (delivered?.outcome && !about(delivered).some((card) => card.answered)) {
-    told = { cards: delivered.cards, stood: JSON.stringify(about(delivered)), untold: delivered.outcome };
+    told = { ...delivered, stood: JSON.stringify(about(delivered)) };
   } else if (told && told.stood !== JSON.stringify(about(told))) {
     told = undefined;
     alert("outcome");
   }
   delivered = undefined;
-  if (!told?.untold) return;
+  if (!told) return;
+  const text = [told.outcome, ...standing].filter(Boolean).join(" ");
+  if (text === told.said) return;
   if (alone) return alert("outcome", "warn", "your rejection may not have left your desk. Until it has, the other clinics go by what they heard before, and a suspended device stays suspended");
-  alert("outcome", "good", told.untold);
-  told.untold = "";
+  alert("outcome", lost ? "bad" : "good", text);
+  told.said = text;
 }
 
 // decide signs some taps on the cards with the given names. It first calls back an unsent answer to any of those.
@@ -88,10 +90,11 @@ async function decide(taps, names) {
   }
 }
 
-async function showState(asked, { warnings, alone, cards: waiting, found }) {
+async function showState(asked, state) {
+  const { warnings, alone, cards: waiting, found } = state;
   shown = waiting ?? [];
   alert("alone", "warn", alone);
-  tell(alone);
+  tell(state);
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", (warnings ?? []).map((text) => el("p.warning", text)),
@@ -142,6 +145,7 @@ async function refresh() {
     held = undefined;
   }
   const asked = new URLSearchParams([...address(), ["find", query.value]]);
+  for (const name of ["spared", "suspended"]) for (const key of (told ?? delivered)?.[name] ?? []) asked.append(name, key);
   const current = screen === "cards" && entered === undefined && held?.asked === `${asked}`;
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;

@@ -126,8 +126,8 @@ export function sign(lock, taps, cards) {
     await settle();
     await load();
     const { revision, record } = await stored();
-    const { held, outcome, ...signed } = await signer("sign", { lock, taps, record });
-    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, before: record } } });
+    const { held, outcome, spared, suspended, ...signed } = await signer("sign", { lock, taps, record });
+    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, spared, suspended, before: record } } });
     return held;
   });
 }
