@@ -143,3 +143,23 @@ func TestATakeBackThatArrivesLateIsToldWhatHoldsThen(t *testing.T) {
 	p.See("But clinic3-2 is removed for good")
 	p.Miss("works again")
 }
+
+// The third admin stays away, so the later change needs a vote from the phone, in a place that it had not signed.
+func TestAnOpenPageCastsTheVotesThatItsApprovalImplies(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	ahead := d.Sign("admin1", atDesk, "edit", "clinic3-1", "--tag", "imaging")
+	behind := d.Sign("admin1", atDesk, "edit", "clinic3-2", "--tag", "records")
+	p.open(p.url + "/#id=" + behind)
+	p.Click("Approve")
+	d.counts(behind, true)
+	p.See("Leave this page open")
+	d.Sign("admin1", atDesk, "reject", ahead)
+	d.Wait("the later change is logged", rig.AdminPatience, func() bool {
+		d.TrySign("admin2", atDesk, "approve", behind)
+		d.TrySign("admin1", atDesk, "approve", behind)
+		return strings.Contains(d.Run(atDesk, "log"), "records")
+	})
+	if strings.Contains(d.Run(atDesk, "log"), "imaging") {
+		t.Error("the change that nobody approved was logged too")
+	}
+}

@@ -204,6 +204,8 @@ func describeWaiting(item signer.Item) string {
 		progress = "in force, and waiting to be logged here"
 	case item.Ordered():
 		progress = "in force by the order of " + strings.Join(o.Signed, ", ") + ", and waiting to be logged"
+	case o == nil && item.NeedsOnlyVotes() && item.Or == "":
+		progress += ", and admins must sign once more to put it in the log"
 	case o == nil:
 	case o.Decides:
 		progress = fmt.Sprintf("signed by %d of %d", len(o.Signed), o.Needs)

@@ -24,6 +24,10 @@ type state struct {
 	Alone string       `json:"alone,omitempty"`
 	Cards []card       `json:"cards"`
 	Found wallet.Found `json:"found"`
+	// Owed casts the votes that decided changes wait for. An open page taps it by itself, once for each Read.
+	Owed *wallet.Tap `json:"owed,omitempty"`
+	// Waits means that some change has yet to be logged, whichever cards the page asked for.
+	Waits bool `json:"waits,omitempty"`
 	// Standing says what holds now of the devices that the page names as "spared". Lost means that one of them is removed.
 	Standing []string `json:"standing,omitempty"`
 	Lost     bool     `json:"lost,omitempty"`
@@ -89,6 +93,7 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	behind := d.caughtUp(r.Context(), admin)
 	if behind != nil {
 		s.Warnings = append(s.Warnings, restoredWarning(behind))
+		s.Owed = nil
 	}
 	for i := range s.Cards {
 		c := &s.Cards[i]
@@ -180,6 +185,10 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	}
 	for _, c := range m.choose(r) {
 		s.Cards = append(s.Cards, card{Card: c})
+	}
+	s.Waits = slices.ContainsFunc(m.table.Cards, func(c wallet.Card) bool { return c.ID != "" })
+	if m.table.Owes {
+		s.Owed = &wallet.Tap{Votes: true, Read: m.snapshot}
 	}
 	s.Warnings = slices.Clone(m.table.Notes)
 	return s, m.ledger.Clone(), nil

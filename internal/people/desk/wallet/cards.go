@@ -67,6 +67,8 @@ type Table struct {
 	Notes []string
 	// Cards holds what waits: removals, with the newest report first, and then the rest.
 	Cards []Card
+	// Owes means that a decided change waits for a vote of this admin's.
+	Owes bool
 	// Undelivered holds signatures of the admin's that the cards count and the ledger lacks.
 	Undelivered chain.Bundle
 }
@@ -98,6 +100,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 			exception = exceptions[i]
 		}
 		card := t.waiting(item, conflicts[item.Hash()], exception)
+		t.Owes = t.Owes || item.Settled() && t.owes(item)
 		if inTheWay[item.ID] {
 			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
 		}
@@ -124,6 +127,8 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 	t.Notes, t.Undelivered = sit.Notes, s.Undelivered()
 	return t, nil
 }
+
+func (t *Table) owes(item signer.Item) bool { return t.session.Owes(item) || t.session.CanPress(item) }
 
 // describe fills in what an item would do.
 func (t *Table) describe(item signer.Item, c roster.Change) Card {
@@ -202,7 +207,7 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 		card.Reject = &Tap{Label: takeBack, Rejects: true, Device: key, Dismiss: dismiss}
 	}
 	if card.Answered = signed && t.session.Asking(key); card.Answered {
-		card.Status = append(card.Status, "You approved it.")
+		card.Status = append(card.Status, youApproved)
 	} else if signed {
 		card.Status = append(card.Status, "Your approval is from before, and the other admins are no longer asked to join it. Approve again to ask them.")
 	}
@@ -331,9 +336,12 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if exception.Why != "" && !slices.ContainsFunc(card.Warnings, said) {
 		card.Warnings = append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exception.Why)))
 	}
-	choice := choose(item, card, slices.Contains(signers, t.admin), t.session.Owes(item) || t.session.CanPress(item))
+	choice := choose(item, card, slices.Contains(signers, t.admin), t.owes(item))
 	if card.Answered = choice.status != ""; card.Answered {
 		card.Status = append(card.Status, choice.status)
+	}
+	if choice.status == youApproved && len(item.CutsOff(t.ledger)) == 0 {
+		card.Status = append(card.Status, "Leave this page open until it takes effect, or come back: it may need your key once more.")
 	}
 	if choice.approve != "" {
 		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item), Shown: card.Reasons, Votes: item.NeedsOnlyVotes() && !card.Removed}
@@ -348,8 +356,9 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 }
 
 const (
-	takeBack = "Take my approval back"
-	signIn   = "Sign it into the log"
+	youApproved = "You approved it."
+	takeBack    = "Take my approval back"
+	signIn      = "Sign it into the log"
 )
 
 // A choice is where an admin stands, and the labels of what they can do next.
@@ -371,9 +380,9 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 	case counts && item.Rejected:
 		return choice{"Your approval still counts.", "", takeBack}
 	case counts && owes:
-		return choice{"You approved it.", "Sign again", takeBack}
+		return choice{youApproved, "Sign again", takeBack}
 	case counts:
-		return choice{"You approved it.", "", takeBack}
+		return choice{youApproved, "", takeBack}
 	case item.Rejected:
 		return choice{"You rejected it.", approve, ""}
 	case item.Approved && card.Signed >= card.Needs && !owes:
@@ -390,7 +399,7 @@ func chooseVote(item signer.Item, approved, owes bool) (c choice) {
 	case item.Outvoted():
 		c.status = "You rejected it, and enough other admins have approved it."
 	case approved:
-		c.status = "You approved it."
+		c.status = youApproved
 	}
 	if owes {
 		c.approve = signIn

@@ -57,6 +57,7 @@ type Tap struct {
 	Label   string `json:"label"`
 	Rejects bool   `json:"rejects,omitempty"`
 	// Votes means that a quorum has decided Item. The tap then helps to give that a place, and approves nothing.
+	// With no Item, it casts the votes that the admin's agent would.
 	Votes bool `json:"votes,omitempty"`
 	// Item is a change that waits. Without one, the tap is about removing Device.
 	Item   wire.Hash `json:"item,omitzero"`
@@ -70,6 +71,9 @@ type Tap struct {
 	// MayBeOld is the desk's word that its record is a copy, from which no vote may be cast.
 	MayBeOld bool `json:"may_be_old,omitempty"`
 }
+
+// unattended reports whether the page made the tap by itself.
+func (t Tap) unattended() bool { return t.Votes && t.Item == (wire.Hash{}) }
 
 // read covers whether the item was approved, since approving again is a request to pass what is ahead of it.
 func read(item signer.Item) wire.Hash {
@@ -139,6 +143,9 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 	waiting := s.Survey().Waiting
 	var approved []signer.Item
 	for _, tap := range taps {
+		if tap.unattended() {
+			continue
+		}
 		if tap.Rejects && tap.Item == (wire.Hash{}) {
 			if s.Ledger.Barred(tap.Device) {
 				return nil, ErrChanged
@@ -217,7 +224,7 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 		return Signed{}, err
 	}
 	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
-	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld})
+	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld, Unattended: slices.ContainsFunc(taps, Tap.unattended)})
 	if err != nil {
 		return Signed{}, err
 	}

@@ -5,6 +5,7 @@ import { enrol, pair, showLocked, showRequest, spareLink } from "./enrol.js";
 import * as passkey from "./passkey.js";
 import { get } from "./storage.js";
 import { action, alert, alerted, askPassphrase, display, explain, field } from "./ui.js";
+import { followVotes, lend } from "./votes.js";
 import { desk, recall, recoverBySpare, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
 
 const address = () => new URLSearchParams(location.hash.slice(1));
@@ -78,6 +79,7 @@ async function decide(taps, names) {
     const lock = passkeyID ? (await passkey.unlock(passkeyID)).lock : await askPassphrase();
     alert("action", "good", "signing…");
     const withheld = await sign(lock, taps, names);
+    lend(lock);
     alert("action", "warn", withheld && `not everything could be signed yet: ${withheld}`);
   } catch (error) {
     const text = `nothing was signed: ${explain(error)}`;
@@ -95,6 +97,7 @@ async function showState(asked, state) {
   shown = waiting ?? [];
   alert("alone", "warn", alone);
   tell(state);
+  followVotes(state, () => wake());
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", (warnings ?? []).map((text) => el("p.warning", text)),

@@ -94,6 +94,7 @@ async function settle() {
     if (error.status !== 409) throw error;
     const { revision, record } = await desk("vault");
     await put({ deposit: { revision, record } });
+    if (answer?.cards.length === 0) return; // the page's own votes, which it casts again if they are still owed
     throw Object.assign(new Error(`${loss({ ...mine, answer }, { revision, record }, error.message)}. Look at it again: the page shows what counts`), { final: true });
   }
   await put({ deposit: { revision: mine.revision, record: mine.record }, record: null, ...(mine.key?.sealed && { spareKept: true }) });
