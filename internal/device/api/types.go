@@ -222,6 +222,8 @@ func (e Entry) Parts() []Change {
 type Change struct {
 	ID   wire.Hash `json:"id"`
 	Text []string  `json:"text"`
+	// Deciders names the admins who decided it. It is empty if this device does not know.
+	Deciders []string `json:"deciders,omitempty"`
 	// Approvals holds the approvals that decided it, from format 4 on. The entry's voters need not have approved it.
 	Approvals []account.Signature `json:"approvals,omitempty"`
 	// Carried means that an earlier entry saved it, or may have, so that this one's voters need not have approved it.

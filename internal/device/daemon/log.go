@@ -144,6 +144,7 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 			}
 			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision))
 		}
+		c.Deciders = e.NameDeciders(c, deed.Change.OnlyRemoves())
 		e.Changes = append(e.Changes, c)
 	}
 	if motion > 0 {

@@ -74,14 +74,9 @@ func changeRows(e api.Entry) (rows []row) {
 			removals[r.Key] = r
 		}
 		for i, line := range c.Text {
-			r := row{signers: e.Signatures, change: c.ID.String(), action: line, keys: c.Keys[i], time: e.Time, proposed: c.Proposed, reason: c.Reason, effective: e.Accepted}
+			r := row{signers: e.Approvers(c), change: c.ID.String(), action: line, keys: c.Keys[i], time: e.Time, proposed: c.Proposed, reason: c.Reason, effective: e.Accepted}
 			if c.Delegated != nil {
 				r.reason = removal.DelegatedReason(c.Delegated.Delegate, c.Reason)
-			}
-			if c.Carried {
-				r.signers = c.SavedBy
-			} else if len(c.Approvals) > 0 {
-				r.signers = c.Approvals
 			}
 			if len(r.keys) == 1 && removals[r.keys[0]].Key == r.keys[0] {
 				a := removals[r.keys[0]]

@@ -107,3 +107,14 @@ func BenchmarkLoad9800Devices(b *testing.B) {
 		tab.See("1 to 100 of 9,800 devices")
 	}
 }
+
+func TestHistoryNamesWhoDecidedAndNotWhoVoted(t *testing.T) {
+	t.Parallel()
+	c := new(coop)
+	c.busy.Store(true)
+	tab, url := open(t, c)
+	tab.Go(url + "/#token=" + token)
+	tab.Click("History")
+	tab.See("approver", "by delegation to night-desk", "ticket 4711", "unknown")
+	tab.Miss("admin1")
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,7 @@ const (
 )
 
 // coop is a made-up device in an organisation of 140 sites and 9,800 devices.
-type coop struct{ frozen, down, quarantine, laptop, counting atomic.Bool }
+type coop struct{ frozen, down, quarantine, laptop, counting, busy, reported, gatewaysDown atomic.Bool }
 
 var admins = strings.Fields("admin1 admin2 admin3 admin4 admin5 admin6 admin7 admin8 admin9")
 
@@ -82,14 +83,18 @@ func (c *coop) Devices(context.Context) (all []api.Device, _ error) {
 	return all, nil
 }
 
-func (*coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error) {
+func (c *coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error) {
 	for p := q.From; p <= 25_000 && len(page) < q.Limit; p++ {
 		name := fmt.Sprint("phone-", p)
 		change := api.Change{Text: []string{"add " + name + " to clinic-7"}}
-		if p%10 == 0 {
+		if c.busy.Load() && p == 25_000 {
+			change.Text, change.Reason, change.Delegated = slices.Repeat(change.Text, 9), "ticket 4711", &api.Delegated{Delegate: "night-desk"}
+			change.Approvals = []account.Signature{{Admin: "approver"}}
+		} else if p%10 == 0 && (p < 24_900 || !c.busy.Load()) {
 			change = api.Change{Text: []string{"remove " + name}, Removed: []string{name}}
 			change.Removals = []account.Removal{{Device: name, Key: wire.Key(wire.Digest("removed", p)), Signers: []account.Signature{}}}
 		}
+		change.Deciders = api.Entry{}.NameDeciders(change, change.Removals != nil)
 		page = append(page, api.Entry{Position: p, Hash: wire.Digest("test", p), Signers: admins[p%5:][:5], Changes: []api.Change{change}})
 	}
 	return page, nil

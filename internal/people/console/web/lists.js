@@ -8,6 +8,7 @@ const askEvery = 600_000;
 const historyPage = 50; // as the server sends them
 
 const go = (hash) => () => (location.hash = hash);
+const moment = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
 
 function notes(d) {
@@ -33,7 +34,7 @@ function askGateways() {
 function sighting(d) {
   const s = seen.devices?.[d.key] ?? {};
   const known = s.unseen_seconds !== undefined;
-  const when = s.last_seen && new Date(s.last_seen).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+  const when = s.last_seen && moment(s.last_seen);
   const never = known ? `not in ${span(s.unseen_seconds)}` : el("span.muted", "unknown");
   return [when ? `${when}${known && !s.or_later ? "" : " or later"}` : never, s.release ?? ""];
 }
@@ -63,21 +64,39 @@ export async function entriesTo(status, end) {
   return entries.filter((e) => e.position <= end).reverse();
 }
 
+const names = (label, list) => (list?.length ? [`${label} ${list.join(", ")}`] : []);
+const admins = (signatures) => (signatures ?? []).map((s) => s.admin);
+const decidedBy = (list) => (list.length > 0 ? `decided by ${list.join(", ")}` : "this device did not see who decided it");
+
+// deed tells of one change. Who decided it is never among the lines that are left out.
+function deed(c, several) {
+  const removal = (r) => `${r.device}: ${[decidedBy(admins(r.signers)), ...names("withdrawn by", r.withdrew), ...names("rejected by", r.rejected)].join("; ")}`;
+  return [
+    c.delegated && el("p", el("b", `by delegation to ${c.delegated.delegate}`)),
+    few(c.text ?? [], 8, (line) => el("p", line)),
+    c.reason && el("p", `reason: ${c.reason}`),
+    few(c.removals ?? [], 8, (r) => el("p", removal(r))),
+    (several || c.carried) && el("p", decidedBy(c.deciders ?? [])),
+  ];
+}
+
+// An entry's voters only gave its changes a place, and may have rejected them.
+function deciders(e) {
+  if (e.position === 0) return pill("genesis");
+  const all = e.changes?.length > 0 ? [...new Set(e.changes.flatMap((c) => c.deciders ?? []))].sort() : e.signers;
+  return all.length > 0 ? pills(all, 9, "good") : el("span.muted", "unknown");
+}
+
 export async function history(status, argument) {
   const end = Math.min(whole(argument, status.position), status.position);
   const entries = await entriesTo(status, end);
-  const names = (label, list) => (list?.length ? [`${label} ${list.join(", ")}`] : []);
-  const deciders = (signatures) => names("decided by", signatures.map((s) => s.admin));
-  const unseen = ["this device did not see who decided it"];
-  const carried = (c) => (c.saved_by ? deciders(c.saved_by) : c.carried ? unseen : []);
-  const removal = (r) => `${r.device}: ${[...(r.signers_unknown ? unseen : deciders(r.signers)), ...names("withdrawn by", r.withdrew), ...names("rejected by", r.rejected)].join("; ")}`;
   const suspension = (s) => `later, ${s.device} was suspended by ${s.by.join(", ")}, and ${s.end ?? "still is"}`;
-  const lines = (e) => [...(e.changes ?? []).flatMap((c) => [...(c.text ?? []), ...carried(c), ...(c.removals ?? []).map(removal)]), ...(e.suspensions ?? []).map(suspension)];
   return [
-    entries.length > 0 && table(["Position", "What it did", "Signed by", "Entry"], entries.map((e) => [
+    entries.length > 0 && table(["Position", "What it did", "Decided by", "Logged", "Entry"], entries.map((e) => [
       number(e.position),
-      few(lines(e), 8, (line) => el("p", line)),
-      e.position === 0 ? pill("genesis") : pills(e.signers, 9, "good"),
+      [(e.changes ?? []).map((c) => deed(c, e.changes.length > 1)), [...(e.notes?.text ?? []), ...(e.suspensions ?? []).map(suspension)].map((line) => el("p", line))],
+      deciders(e),
+      e.time && moment(e.time),
       short(e.hash),
     ])),
     entries.length < Math.min(historyPage, end + 1) && nothing("This device holds only part of the history. A voucher holds it all."),
