@@ -118,3 +118,41 @@ func TestHistoryNamesWhoDecidedAndNotWhoVoted(t *testing.T) {
 	tab.See("approver", "by delegation to night-desk", "ticket 4711", "unknown")
 	tab.Miss("admin1")
 }
+
+func TestThePageShowsThePresentOrSaysThatItDoesNot(t *testing.T) {
+	t.Parallel()
+	for name, check := range map[string]func(*coop, *browser.Tab){
+		"a report": func(c *coop, tab *browser.Tab) {
+			c.reported.Store(true)
+			c.laptop.Store(true)
+			tab.See("Reports that wait", "such as clinic-9-gateway")
+			tab.Miss("Nothing waits")
+		},
+		"a removal behind many changes": func(c *coop, tab *browser.Tab) {
+			c.busy.Store(true)
+			tab.Click("Removals")
+			tab.See("phone-24890", "cut off at 9,660")
+		},
+		"a failed question": func(c *coop, tab *browser.Tab) {
+			c.gatewaysDown.Store(true)
+			tab.Click("Devices")
+			tab.See("Last seen is not known")
+			c.gatewaysDown.Store(false)
+			tab.See("Mar 2027", "as the gateways told it at")
+		},
+		"selected text": func(c *coop, tab *browser.Tab) {
+			tab.See("3 of 5 signed")
+			browser.Read(tab, chromedp.Evaluate[bool](`(getSelection().selectAllChildren(document.querySelector("h3")), true)`))
+			c.reported.Store(true)
+			tab.See("stands still while text in it is selected")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := new(coop)
+			tab, url := open(t, c)
+			tab.Go(url + "/#token=" + token)
+			check(c, tab)
+		})
+	}
+}

@@ -47,6 +47,9 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		}
 		s.Sites = append(s.Sites, site)
 	}
+	if c.reported.Load() {
+		s.Waiting, s.Reported, s.Links = 0, []string{"clinic-1-laptop-2"}, []api.Link{{Device: "clinic-9-gateway", Voucher: true}}
+	}
 	if c.quarantine.Load() {
 		s.Quarantined = []string{"clinic-1-laptop-1"}
 	}
@@ -57,6 +60,9 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 }
 
 func (c *coop) Seen(context.Context) (api.Seen, error) {
+	if c.gatewaysDown.Load() {
+		return api.Seen{}, api.ErrNotRunning
+	}
 	key := func(i int) wire.Key { return wire.Key(wire.Digest("test", i)) }
 	return api.Seen{Silent: []string{"clinic-88-gateway"}, Devices: map[wire.Key]api.Sighting{
 		key(1): {LastSeen: time.Date(2027, 3, 15, 12, 0, 0, 0, time.UTC), Release: "<b>0.5", Unseen: new(0.0)}, key(2): {Unseen: new(120.0)},

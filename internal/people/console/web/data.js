@@ -10,8 +10,8 @@ export async function get(name, query = {}) {
   const response = await fetch(`data/${name}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
     signal: AbortSignal.timeout(10_000),
-  }).catch(() => {
-    throw new Error("'qmesh console' is not answering");
+  }).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? "the daemon, or 'qmesh console', is not answering" : "'qmesh console' is not answering");
   });
   if (!response.ok) throw new Error((await response.text()).trim());
   return response.json();

@@ -44,14 +44,20 @@ export function span(seconds) {
   return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
 }
 
-// show puts children into a container, unless it holds just those already or the
-// reader is selecting text in it. A section that the reader opened stays open.
+// show puts children into a container, unless it holds just those already. The reader's open sections, focus and
+// sideways scroll stay. It returns false if it left the old ones, since the reader is selecting text in those.
 export function show(id, ...children) {
   const container = document.getElementById(id);
   const next = el("div", children);
   const open = new Set([...container.querySelectorAll("details[open]")].map((d) => d.id));
   for (const d of next.querySelectorAll("details")) d.open = open.has(d.id);
+  if (next.isEqualNode(container.firstChild)) return true;
   const selection = getSelection();
-  const copying = id.endsWith("-view") && !selection.isCollapsed && container.contains(selection.anchorNode);
-  if (!copying && !next.isEqualNode(container.firstChild)) container.replaceChildren(next);
+  if (id.endsWith("-view") && !selection.isCollapsed && container.contains(selection.anchorNode)) return false;
+  const all = (selector) => [...container.querySelectorAll(selector)];
+  const focused = all("a, button, summary").indexOf(document.activeElement), scrolls = all(".card").map((card) => card.scrollLeft);
+  container.replaceChildren(next);
+  all(".card").forEach((card, i) => (card.scrollLeft = scrolls[i] ?? 0));
+  all("a, button, summary")[focused]?.focus({ preventScroll: true });
+  return true;
 }

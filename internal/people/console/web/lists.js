@@ -4,8 +4,8 @@ import { button, count, el, few, nothing, number, pill, pills, short, span, tabl
 
 const devicesPage = 100;
 const expiryCheck = 30_000; // access ends by itself, with no change of the log
-const askEvery = 600_000;
-const historyPage = 50; // as the server sends them
+const askEvery = 600_000, askSilentEvery = 15_000;
+export const historyPage = 50; // as the server sends them
 
 const go = (hash) => () => (location.hash = hash);
 const moment = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
@@ -27,8 +27,11 @@ let askAt = 0;
 
 function askGateways() {
   if (Date.now() < askAt) return;
-  askAt = Date.now() + askEvery;
-  get("seen").then((answer) => (seen = answer), (error) => (seen = { trouble: `Last seen is not known: ${error.message}` }));
+  askAt = Infinity;
+  const keep = (answer, wait) => ([seen, askAt] = [answer, Date.now() + wait]);
+  get("seen").then(
+    (answer) => keep({ ...answer, asked: Date.now() }, answer.silent?.length > 0 ? askSilentEvery : askEvery),
+    (error) => keep({ trouble: `Last seen is not known: ${error.message}` }, 0));
 }
 
 function sighting(d) {
@@ -47,6 +50,7 @@ export async function devices(status, argument) {
   const page = found.slice(start, start + devicesPage);
   return [
     seen.trouble && el("p.muted", seen.trouble),
+    seen.asked && el("p.muted", `Last seen is as the gateways told it at ${moment(seen.asked)}.`),
     seen.silent?.length > 0 && el("div.muted", "These gateways did not answer:", pills(seen.silent, 8, "warn")),
     table(["Name", "Address", "Networks", "Key", "Last seen", "Release", "Notes"],
       page.map((d) => [d.name, el("code", d.address), pills(d.networks, 3), short(d.key), ...sighting(d), notes(d)])),
@@ -59,7 +63,7 @@ export async function devices(status, argument) {
 }
 
 // entriesTo returns the page of entries that ends at a position, newest first.
-export async function entriesTo(status, end) {
+async function entriesTo(status, end) {
   const entries = await getList(status, "log", { from: Math.max(0, end - historyPage + 1) });
   return entries.filter((e) => e.position <= end).reverse();
 }

@@ -40,8 +40,8 @@ async function refresh() {
     document.title = `${status.name} · qmesh`;
     show("whose", `as seen by ${status.name} · read-only`);
     show("alerts", alerts(status));
-    show(`${name}-view`, view);
-    show("trouble");
+    const current = show(`${name}-view`, view);
+    show("trouble", !current && notice("warn", el("strong", "Not up to date: "), "this view stands still while text in it is selected."));
   } catch (error) {
     if (turn !== latest) return;
     show("trouble", notice("bad", el("strong", "Not up to date: "), error.message));
@@ -58,6 +58,7 @@ document.getElementById("search").addEventListener("input", () => {
   timer = setTimeout(refresh, typingPause);
 });
 document.getElementById("removed").addEventListener("change", (event) => {
+  show("removals-view"); // it is of another device
   location.hash = `removals/${encodeURIComponent(event.target.value.trim())}`;
 });
 refresh();

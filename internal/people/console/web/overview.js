@@ -59,7 +59,7 @@ function sites(s) {
 
 // Only vouchers are told which sites are dark, since that is where a stolen device would still get in.
 function whereToLook(s) {
-  const voucher = s.links?.find((peer) => peer.voucher)?.name ?? s.sites.find((site) => site.voucher)?.voucher;
+  const voucher = s.links?.find((peer) => peer.voucher)?.device ?? s.sites.find((site) => site.voucher)?.voucher;
   return [
     el("div.card", el("p", "This device is not a voucher, so it is not told which sites are dark."),
       el("p", "To see that, run ", el("code", "qmesh console"), " or ", el("code", "qmesh status --sites"), ` on a voucher${voucher ? `, such as ${voucher}` : ""}.`)),
@@ -72,13 +72,15 @@ export async function overview(s) {
   // Explaining costs the device a copy of its membership, so ask only if there is something to explain.
   const busy = s.waiting > 0 || s.frozen;
   const waiting = busy ? await get("waiting") : {};
-  const changes = waiting.changes ?? [];
+  const changes = waiting.changes ?? [], reported = s.reported ?? [];
   return [
     figures(s),
     s.barred?.length > 0 && el("div.card.spread", pills(s.barred, 20, "bad"), link("#removals", "Cut off ahead of the log: see the receipts")),
     el("h2", "Waiting changes"),
     waiting.notes?.length > 0 && el("div.card", waiting.notes.map((note) => el("p", note))),
-    changes.length ? few(changes, shownChanges, (item) => change(item, s.admins)) : nothing("Nothing waits for the admins."),
+    reported.length > 0 && el("div.card", el("h3", "Reports that wait for the admins"), pills(reported, shownChanges, "bad"), el("p.muted", "Next: ", el("code", "qmesh pending"))),
+    few(changes, shownChanges, (item) => change(item, s.admins)),
+    changes.length + reported.length === 0 && nothing("Nothing waits for the admins."),
     s.sites?.length > 0 && [el("h2", "Sites"), s.voucher ? sites(s) : whereToLook(s)],
   ];
 }

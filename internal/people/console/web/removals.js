@@ -1,7 +1,7 @@
 // How far each recent removal has spread, by signed receipts.
 import { get } from "./data.js";
 import { bar, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
-import { entriesTo } from "./lists.js";
+import { historyPage } from "./lists.js";
 
 function leases(r) {
   if (r.passed_over) return `Their leases have no known end until the vouchers that a reseat passed over have signed, or are removed: ${r.passed_over.join(", ")}.`;
@@ -28,14 +28,35 @@ function progress(r) {
     ]);
 }
 
+const most = 100, pagesPerRefresh = 10;
+// read holds the removals in each page of the log, newest first, by the page's first position.
+const read = new Map();
+
+// logged returns the newest removals in the log, however far back. A long search goes on at the next refresh.
+async function logged(status) {
+  const found = [];
+  let budget = pagesPerRefresh;
+  for (let from = status.position - (status.position % historyPage); from >= 0 && found.length < most; from -= historyPage) {
+    const end = Math.min(from + historyPage - 1, status.position);
+    if (read.get(from)?.end !== end) {
+      if (budget-- === 0) return { found, otherwise: "Looking for removals in older entries…" };
+      const entries = ((await get("log", { from })) ?? []).filter((e) => e.position <= end);
+      // A replacement may have the name of the device that it replaced, so these go by their keys.
+      const removed = entries.toReversed().flatMap((e) => e.changes ?? []).flatMap((c) => c.removals ?? []).map((r) => [r.key, r.device]);
+      read.set(from, { end, removed: removed.slice(0, most), whole: entries[0]?.position === from });
+    }
+    found.push(...read.get(from).removed);
+    if (!read.get(from).whole) return { found, otherwise: "This device holds only part of the history, and that has no removal. A voucher holds it all." };
+  }
+  return { found, otherwise: "No device has been removed." };
+}
+
 // Only one removal is followed at a time, because asking sets the vouchers gathering.
 export async function removals(status, chosen) {
-  // A replacement may have the name of the device that it replaced, so those in the log go by their keys.
-  const removed = (c) => (c.removals ?? []).map((r) => [r.key, r.device]);
-  const logged = (await entriesTo(status, status.position)).flatMap((e) => e.changes ?? []).flatMap(removed);
-  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...logged])].slice(0, 100);
+  const { found, otherwise } = await logged(status);
+  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...found])].slice(0, most);
   const device = chosen || recent[0]?.[0];
-  if (!device) return nothing("No device has been removed lately.");
+  if (!device) return nothing(otherwise);
   return [
     await get("receipts", { device }).then(progress, (error) => nothing(error.message)),
     recent.length > 1 && [
