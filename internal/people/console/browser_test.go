@@ -156,3 +156,12 @@ func TestThePageShowsThePresentOrSaysThatItDoesNot(t *testing.T) {
 		})
 	}
 }
+
+func TestASearchFindsAnOwnersDevices(t *testing.T) {
+	t.Parallel()
+	tab, url := open(t, new(coop))
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Devices")
+	tab.Do(chromedp.SendKeys("#search", "ann lee"))
+	tab.See("1 to 1 of 1 device", "owner: Ann Lee")
+}

@@ -9,7 +9,7 @@ import (
 func find(all []api.Device, query string) (found []api.Device) {
 	devices := make([]search.Device, len(all))
 	for i, d := range all {
-		devices[i] = search.Device{Name: d.Name, Key: d.Key, Networks: d.Networks, Tags: d.Tags, Notes: notes(d)}
+		devices[i] = search.Device{Name: d.Name, Owner: d.Owner, Key: d.Key, Networks: d.Networks, Tags: d.Tags, Notes: notes(d)}
 	}
 	for _, i := range search.Find(devices, query) {
 		found = append(found, all[i])

@@ -12,9 +12,9 @@ import (
 // maxWords bounds the work of one search. Later words are ignored.
 const maxWords = 16
 
-// A Device is what a search can match. All of it is in lower case.
+// A Device is what a search can match. All of it but Owner is in lower case.
 type Device struct {
-	Name           string
+	Name, Owner    string
 	Key            wire.Key
 	Networks, Tags []string
 	// Notes holds anything else that the page shows, such as the device's address.
@@ -25,7 +25,7 @@ type Device struct {
 type term struct{ kind, word string }
 
 // Find returns the indices of the devices that match every word of a query. Spaces and commas part the words, and
-// a word may start with "tag:", "network:", "site:" or "device:". Devices that match more words in
+// a word may start with "tag:", "network:", "site:", "owner:" or "device:". Devices that match more words in
 // full come first, so that "clinic-1" is not lost in "clinic-10". The rest keep their order.
 func Find(devices []Device, query string) (found []int) {
 	terms, exact := parse(query, devices), make([]int, len(devices))
@@ -55,7 +55,7 @@ func parse(query string, devices []Device) (terms []term) {
 	kind := ""
 	for words = words[:min(len(words), maxWords)]; len(words) > 0; {
 		word, used := firstName(words, networks)
-		if words = words[used:]; slices.Contains([]string{"tag:", "network:", "site:", "device:"}, word) {
+		if words = words[used:]; slices.Contains([]string{"tag:", "network:", "site:", "owner:", "device:"}, word) {
 			kind = word
 		} else {
 			terms, kind = append(terms, term{kind, word}), ""
@@ -82,10 +82,12 @@ func (t term) labels(d Device) []string {
 		return d.Tags
 	case "network:", "site:":
 		return d.Networks
+	case "owner:":
+		return []string{strings.ToLower(d.Owner)}
 	case "device:":
 		return []string{d.Name}
 	}
-	return slices.Concat([]string{d.Name}, d.Networks, d.Tags, d.Notes)
+	return slices.Concat([]string{d.Name, strings.ToLower(d.Owner)}, d.Networks, d.Tags, d.Notes)
 }
 
 // matches takes a word for a key only if it is as long as the part of a key that pages show.

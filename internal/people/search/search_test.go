@@ -12,7 +12,7 @@ func TestASearchReadsWhatPeopleType(t *testing.T) {
 		{Name: "reception-phone-1", Networks: []string{"clinic-a"}},
 		{Name: "reception-phone-2", Networks: []string{"clinic-c"}},
 		{Name: "till", Networks: []string{"clinic-c"}, Tags: []string{"pharmacy"}, Key: wire.Key{0xab, 0xcd}},
-		{Name: "pharmacy-door", Networks: []string{"annex10"}},
+		{Name: "pharmacy-door", Owner: "Zoë O'Neil", Networks: []string{"annex10"}},
 		{Name: "scanner", Networks: []string{"annex1"}, Tags: []string{"pharmacy"}, Notes: []string{"100.64.0.9"}},
 	}
 	for query, want := range map[string][]int{
@@ -30,6 +30,9 @@ func TestASearchReadsWhatPeopleType(t *testing.T) {
 		"100.64.0.9":         {4},
 		"abcd00000000":       {2},
 		"abcd":               nil,
+		"ZOË o'neil":         {3},
+		"owner:zoë":          {3},
+		"owner:till":         nil,
 		"tag:till":           nil,
 
 		"network:clinic-c,tag:pharmacy": {2},

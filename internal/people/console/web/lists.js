@@ -16,6 +16,7 @@ function notes(d) {
     d.voucher && pill("voucher", "good"),
     d.quarantined && pill("quarantined", "bad"),
     d.expired ? pill("expired", "bad") : d.expires && pill(`until ${new Date(d.expires).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`, "warn"),
+    d.owner && pill(`owner: ${d.owner}`),
     d.via && pill(`phone via ${d.via}`, "warn"),
     few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`),
       ...(d.stands_by ? [`standby for ${d.stands_by}`] : [])], 6, pill));

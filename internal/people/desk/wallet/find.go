@@ -14,6 +14,7 @@ import (
 // A Device is a member, as an admin would recognise it.
 type Device struct {
 	Name     string   `json:"name"`
+	Owner    string   `json:"owner,omitempty"`
 	Key      wire.Key `json:"key"`
 	Networks []string `json:"networks"`
 	Tags     []string `json:"tags"`
@@ -22,7 +23,7 @@ type Device struct {
 func device(r *roster.Roster, key wire.Key) Device {
 	d := Device{Name: signer.DeviceName(r, key), Key: key}
 	if m, ok := r.Member(key); ok {
-		d.Networks, d.Tags = m.Networks, m.Tags
+		d.Owner, d.Networks, d.Tags = m.Owner, m.Networks, m.Tags
 	}
 	return d
 }
@@ -44,7 +45,7 @@ func Find(l *chain.Ledger, query string) (found Found) {
 	var members []search.Device
 	for m := range l.Roster().Scan() {
 		if !l.Barred(m.Key) {
-			members = append(members, search.Device{Name: m.Name, Key: m.Key, Networks: m.Networks, Tags: m.Tags})
+			members = append(members, search.Device{Name: m.Name, Owner: m.Owner, Key: m.Key, Networks: m.Networks, Tags: m.Tags})
 		}
 	}
 	slices.SortFunc(members, func(a, b search.Device) int { return strings.Compare(a.Name, b.Name) })

@@ -2,7 +2,7 @@
 import { bar, count, el, few, number, pills } from "./common/dom.js";
 import { action, alert, sentence } from "./ui.js";
 
-export const labels = (device) => [el("code.muted", `key ${device.key.slice(0, 12)}`), pills([device.networks, device.tags].flat().filter(Boolean), 6)];
+export const labels = (device) => [el("code.muted", `key ${device.key.slice(0, 12)}`), pills([device.owner && `owner: ${device.owner}`, device.networks, device.tags].flat().filter(Boolean), 6)];
 
 function list(lines = [], most, word = (line) => line) {
   const items = (some) => el("ul", some.map((line) => el("li", word(line))));
