@@ -251,8 +251,12 @@ func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
 	return nil
 }
 
+// redeliver answers a request with the carried grants, unless better ones can be had. A lease that
+// ends no later than they can is no sign of that, since it may have come in the same file.
 func (k *Keeper) redeliver(device wire.Key) {
-	if k.now.Boot-k.courier.heldAt < k.facts.length() && !k.renewing(k.now.Boot) {
+	spent := k.courier.heldAt + k.facts.length()
+	better := k.holder.end > spent && k.renewing(k.now.Boot)
+	if k.now.Boot < spent && !better {
 		k.deliver(device)
 	}
 }

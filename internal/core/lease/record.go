@@ -133,7 +133,7 @@ func (k *Keeper) stepRecord() time.Duration {
 			Shorter: shorter,
 			Record:  wire.Encode(stored),
 			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
-			Resumed: wire.Encode(k.calendar.resumed),
+			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed}),
 			Past:    wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
 		})
 	}

@@ -12,14 +12,26 @@ import (
 // leastStep is the smallest change of a clock that counts as setting it.
 const leastStep = origin(time.Second / time.Millisecond)
 
+// storedResumed is saved with each record.
+type storedResumed struct {
+	Version int    `cbor:"1,keyasint"`
+	Clock   origin `cbor:"2,keyasint,omitempty"`
+}
+
+const resumedVersion = 1
+
 // restoreResumed finds out whether this machine's clock may have resumed in this boot.
 func (k *Keeper) restoreResumed(sameBoot bool) (err error) {
-	switch c := &k.calendar; {
+	var stored storedResumed
+	if k.cfg.Stored.Resumed != nil {
+		stored, err = wire.DecodeStored[storedResumed]("the state of the clock", k.cfg.Stored.Resumed, resumedVersion)
+	}
+	switch {
 	case !k.cfg.Machine.Unset:
-	case !sameBoot:
-		c.resumed = k.wallClock()
-	case k.cfg.Stored.Resumed != nil:
-		c.resumed, err = wire.Decode[origin](k.cfg.Stored.Resumed)
+	case sameBoot:
+		k.calendar.resumed = stored.Clock
+	default:
+		k.calendar.resumed = k.wallClock()
 	}
 	return err
 }
