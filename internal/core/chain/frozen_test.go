@@ -61,6 +61,7 @@ func TestTheFrozenHistoryUsesEveryFieldOfFormat4(t *testing.T) {
 	for _, field := range []string{"Change.Seats", "Member.Addr", "Member.StandsBy", "Member.Shared", "Delegation.ID", "Delegation.Spent"} {
 		used[field] = true
 	}
+	used["Change.KeepOpen"] = (&roster.Change{KeepOpen: []uint64{0}}).NeedsFormat() > 4
 	for field, ok := range used {
 		if !ok {
 			t.Errorf("%s is not in the history: a new field needs a new format, with a history of its own", field)
