@@ -102,7 +102,8 @@ func (s *Signer) retractByID(id wire.Hash) {
 // removesApart reports whether the owner backs the removal of a key by another change than c, whose rejection leaves that be.
 func (s *Signer) removesApart(key wire.Key, c *roster.Change) bool {
 	apart := func(a Approval) bool {
-		narrower := a.Change.OnlyRemoves() && len(lists.Without(c.Remove, a.Change.Remove)) > 0
+		remnant := c.Nonce != [8]byte{} && a.Change.Nonce == c.Nonce // what disown has left of c itself
+		narrower := a.Change.OnlyRemoves() && !remnant && len(lists.Without(c.Remove, a.Change.Remove)) > 0
 		return slices.Contains(a.Change.Remove, key) && (narrower || !c.OnlyRemoves())
 	}
 	return slices.ContainsFunc(s.Record.Approved, apart) || !c.OnlyRemoves() && slices.Contains(s.backersApart(key, c.ID()), s.Self)
