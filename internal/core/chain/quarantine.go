@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
@@ -70,11 +71,25 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more []Order) map[wire.Key][]
 
 // released reports whether a quorum has rejected an admin's signature against a key. That signature
 // still counts towards the removal, and never again towards a suspension.
+//
+// The quorum may be that of any time since the first rejection. Retired admins' words do not reach every device, so they count as against.
 func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
-	return countFunc(a.Admins, func(admin roster.Admin) bool {
-		w := l.words.last[matter{admin.Key, key}]
-		return w != nil && has(w.Opposes, signer)
-	}) >= a.K
+	words := lists.Filter(l.WithdrawalsFor(key), func(w Withdrawal) bool { return has(w.Opposes, signer) && a.IsAdmin(w.Admin) })
+	if len(words) == 0 {
+		return false
+	}
+	quorumOf := func(then *roster.Authority) bool {
+		said := countFunc(words, func(w Withdrawal) bool { return then.IsAdmin(w.Admin) })
+		retired := countFunc(then.Admins, func(admin roster.Admin) bool { return !a.IsAdmin(admin.Key) })
+		return then.IsAdmin(signer) && said+retired >= then.K
+	}
+	for end, earlier := range l.Predecessors() {
+		saidThen := func(w Withdrawal) bool { return w.Position < end && earlier.isAdmin(w.Admin) }
+		if slices.ContainsFunc(words, saidThen) && quorumOf(earlier.Authority) {
+			return true
+		}
+	}
+	return len(words) >= a.K || quorumOf(l.Roster().Authority())
 }
 
 // Outvoted returns the admins whose signatures against a key count, although a quorum has rejected them.

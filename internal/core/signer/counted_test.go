@@ -106,3 +106,69 @@ func TestAClosingDoesNotJoinOneThatClosesLess(t *testing.T) {
 		t.Fatal(signer.FormerPower(w.mesh))
 	}
 }
+
+func TestARejectedSuspensionOutlastsAChangeOfAdmins(t *testing.T) {
+	for name, change := range map[string]func(*world) roster.Change{
+		"a higher quorum":    func(*world) roster.Change { return roster.Change{Quorum: new(6)} },
+		"a rejecter retires": func(w *world) roster.Change { return w.retiring(6) },
+	} {
+		for _, rejecters := range [][]int{{2, 3, 4, 5, 6}, {3, 4, 5, 6}} {
+			w := newWorld(t, 9, 0)
+			w.quarantine(texted)
+			w.reject(w.propose(1, w.mesh, w.remove(texted)), rejecters...)
+			id := w.propose(2, w.mesh, change(w))
+			for turn := 0; turn < 21 && w.mesh.Head().AdminsEntry().Position == 0; turn++ {
+				_ = w.tryApprove(3+turn%7, w.mesh, id)
+			}
+			if w.mesh.Head().AdminsEntry().Position == 0 {
+				t.Fatalf("%s did not land\n%s", name, w)
+			}
+			if suspended := len(w.mesh.Suspended()) > 0; suspended != (len(rejecters) < 5) {
+				t.Errorf("after %d rejections and %s, suspended: %v", len(rejecters), name, suspended)
+			}
+		}
+	}
+}
+
+func TestRejectingARemovalTakesBackWhatADismissalLeftOfIt(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	phone := w.add("phone")
+	w.approve(w.mesh, w.propose(1, w.mesh, phone), 2, 3)
+	both := w.remove(texted)
+	both.Remove = append(both.Remove, phone.Add[0].Key)
+	id := w.propose(1, w.mesh, both)
+	whole := w.item(id)
+	s := w.begin(1, w.mesh)
+	alarm, _ := s.FalseAlarm(phone.Add[0].Key)
+	s.Reject(alarm)
+	w.must(w.finish(s, w.mesh, signer.Options{}))
+	s = w.begin(1, w.mesh)
+	s.Reject(whole)
+	w.must(w.finish(s, w.mesh, signer.Options{}))
+	if left := w.mesh.Removals(); len(left) > 0 {
+		t.Fatalf("still signed: %+v", left)
+	}
+}
+
+func TestAConvictsSignatureCountsOnlyIfTheOthersAreNoQuorum(t *testing.T) {
+	for _, k := range []int{3, 5} {
+		w := newWorld(t, 5, k)
+		w.quarantine(texted)
+		desk := w.mesh.Clone()
+		w.propose(1, w.mesh, w.remove(texted))
+		w.records[1] = nil
+		w.propose(1, desk, w.add("rival"))
+		if w.sync(desk); !w.mesh.Frozen() {
+			t.Fatal("nobody was convicted")
+		}
+		if suspended := len(w.mesh.Suspended()) > 0; suspended != (k == 5) {
+			t.Errorf("with a quorum of %d, the convict suspends: %v", k, suspended)
+		}
+		for _, admin := range []int{2, 3, 4, 5} {
+			_, _ = w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.remove(texted)}) // the freeze holds its entry
+			if barred := w.mesh.Barred(w.org.Key(texted)); barred != (admin > min(k, 4)) {
+				t.Errorf("with a quorum of %d, barred after admin%d: %v", k, admin, barred)
+			}
+		}
+	}
+}

@@ -99,18 +99,26 @@ func (o *oracle) checkSuspended(n *node) {
 	}
 	counts := map[wire.Key]int{}
 	for _, admin := range a.Admins {
+		convicted := l.Convicted()
+		if slices.Contains(convicted, admin.Key) && len(a.Admins)-len(convicted) >= a.K && r.Format() >= chain.CertificateFormat {
+			continue
+		}
 		var accused []wire.Key
 		for _, order := range filter(l.Orders(), func(order chain.Order) bool { return order.SignedBy(admin.Key) }) {
 			accused = append(accused, filter(order.Keys, func(key wire.Key) bool {
 				m, member := n.view.Member(key)
 				word, spoke := last[opinion{admin.Key, key}]
-				against := filter(a.Admins, func(other roster.Admin) bool {
-					return slices.Contains(last[opinion{other.Key, key}].Opposes, admin.Key)
-				})
-				if len(against) >= a.K && member {
+				var against []chain.Withdrawal
+				for _, other := range a.Admins {
+					if word := last[opinion{other.Key, key}]; slices.Contains(word.Opposes, admin.Key) {
+						against = append(against, word)
+					}
+				}
+				released := o.mayHaveBeenAQuorum(against, admin.Key, l.Head())
+				if released && member {
 					o.w.seen["releases by a quorum"]++
 				}
-				return member && slices.Contains(m.Tags, suspectTag) && !a.IsVoucher(key) && (!spoke || word.Renews) && len(against) < a.K
+				return member && slices.Contains(m.Tags, suspectTag) && !a.IsVoucher(key) && (!spoke || word.Renews) && !released
 			})...)
 		}
 		accused = slices.Compact(slices.SortedFunc(slices.Values(accused), wire.Key.Compare))
@@ -123,6 +131,20 @@ func (o *oracle) checkSuspended(n *node) {
 			o.w.fail(Quarantine, "%s has %s suspended: %v, on %d signatures that count under %+v", n.name, other.name, !want, counts[other.key], q)
 		}
 	}
+}
+
+// mayHaveBeenAQuorum reports whether, at some entry since the first of some words against a signer,
+// their admins and those who have retired by a head were a quorum.
+func (o *oracle) mayHaveBeenAQuorum(words []chain.Withdrawal, signer wire.Key, head *chain.Node) bool {
+	now := head.Roster.Authority()
+	return len(words) >= now.K || slices.ContainsFunc(o.chain, func(e *entry) bool {
+		then, at := e.roster.Authority(), e.Header.Position
+		against := func(admin roster.Admin) bool {
+			return !now.IsAdmin(admin.Key) || slices.ContainsFunc(words, func(w chain.Withdrawal) bool { return w.Admin == admin.Key })
+		}
+		since := at < head.Header.Position && slices.ContainsFunc(words, func(w chain.Withdrawal) bool { return w.Position <= at && then.IsAdmin(w.Admin) })
+		return since && then.IsAdmin(signer) && len(filter(then.Admins, against)) >= then.K
+	})
 }
 
 // checkQuarantine checks, after healing, that all come to suspend the same devices, those devices included.
