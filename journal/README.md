@@ -117,6 +117,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [seeing-the-fleet](seeing-the-fleet.md) | How does every voucher know of a dark clinic in two minutes, when hubs may lie? |
 | [tests-that-can-fail](tests-that-can-fail.md) | Which security checks could be deleted with no test failing? |
 | [quick-ci](quick-ci.md) | What did the checks run twice or leave idle, and which may overlap? |
+| [merging-exactly](merging-exactly.md) | How do changes that wait together do what their admins were shown? |
+| [unproven-disks](unproven-disks.md) | What proves that a restored voucher is current? |
 | [roster-as-a-tree](roster-as-a-tree.md) | How can an entry cost the same among 35 members and 100,000? |
 | [ten-years](ten-years.md) | Do addresses, vouchers and the list of removed keys last a region ten years? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |

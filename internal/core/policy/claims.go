@@ -120,15 +120,16 @@ func allClaims(r *roster.Roster, memory Memory) (claims []Claim) {
 			claims = append(claims, Claim{End: End{router, route}})
 		}
 	}
-	vacancies := slices.Clip(r.Vacancies())
+	vacancies := r.Closed()
 	for _, v := range memory.Subnets {
 		_, present := r.Member(v.Gateway)
-		if !present && !slices.ContainsFunc(vacancies, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
+		logged := slices.ContainsFunc(vacancies, v.Same) || slices.ContainsFunc(r.Vacancies(), v.Same)
+		if !present && !logged && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
 			vacancies = append(vacancies, v)
 		}
 	}
 	for _, v := range vacancies {
-		if !v.Released && len(v.Networks) > 0 {
+		if len(v.Networks) > 0 {
 			gone := &roster.Member{Key: v.Gateway, Name: r.Label(v.Gateway), Networks: v.Networks, Tags: v.Tags}
 			claims = append(claims, Claim{End{gone, v.Subnet}, true})
 		}
@@ -176,8 +177,11 @@ func (l *Layout) Subnets() (all []netip.Prefix) {
 	return all
 }
 
-// Former reports whether only its memory makes this device claim some addresses.
-func (l *Layout) Former(hosts netip.Prefix) bool { return !l.contest.claims.OverlapsPrefix(hosts) }
+// Former reports whether only its memory makes this device claim the whole of a subnet.
+func (l *Layout) Former(hosts netip.Prefix) bool {
+	_, current := l.contest.claims.LookupPrefix(hosts)
+	return !current
+}
 
 // Shadowed reports whether any of a claim's plain addresses stand for another gateway's machines, or might.
 func (l *Layout) Shadowed(c Claim) bool { return l.contest.shadowed(c) }

@@ -28,14 +28,10 @@ func (r *Roster) Foresee(c Change) (after *Roster, err error) {
 	}
 	d := r.newDraft()
 	d.trial = true
-	if meant, _ := d.applyAll(r.Authority(), []Change{c}); !SameAccess(after, meant) || !slices.EqualFunc(after.closed(), meant.closed(), Vacancy.Same) {
+	if meant, _ := d.applyAll(r.Authority(), []Change{c}); !SameAccess(after, meant) || !slices.EqualFunc(after.Closed(), meant.Closed(), Vacancy.Same) {
 		return after, fmt.Errorf("%w: after the changes ahead of it, a log in format %d would not do as this says; propose it afresh once they are accepted", ErrOldFormat, r.Format())
 	}
 	return after, nil
-}
-
-func (r *Roster) closed() []Vacancy {
-	return slices.DeleteFunc(slices.Clone(r.Vacancies()), func(v Vacancy) bool { return v.Released })
 }
 
 // lostTrackOf finds a device whose rule a change withdraws, and which may have left that rule to a successor that r has forgotten.

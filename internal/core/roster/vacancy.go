@@ -37,6 +37,23 @@ func (v Vacancy) FilledBy(m *Member) bool {
 // Vacancies returns those that have arisen since the log took format 2.
 func (r *Roster) Vacancies() []Vacancy { return r.settings.Vacancies }
 
+// Closed returns the subnets that wait for the admins. The log releases one that
+// was handed to a gateway which had just been removed, but nobody meant that.
+func (r *Roster) Closed() []Vacancy {
+	all := r.Vacancies()
+	closed := slices.DeleteFunc(slices.Clone(all), func(v Vacancy) bool { return v.Released })
+	for _, p := range r.settings.Places {
+		for _, route := range p.Routes {
+			v := Vacancy{Subnet: route, Gateway: p.Key, Networks: p.Networks, Tags: p.Tags}
+			handed := slices.ContainsFunc(all, func(old Vacancy) bool { return old.Released && old.Subnet.Overlaps(route) })
+			if handed && !slices.ContainsFunc(all, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
+				closed = append(closed, v)
+			}
+		}
+	}
+	return closed
+}
+
 // followRoutes keeps the vacancies in step with a member that becomes next, or with none is removed.
 func (d *draft) followRoutes(old *Member, next ...*Member) {
 	if d.Format() < 2 {

@@ -2,6 +2,7 @@ package tunnel_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	. "qmesh/internal/device/tunnel/tunneltest"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 func TestPublishingAViewClosesTheGate(t *testing.T) {
@@ -154,11 +156,19 @@ func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 func TestAPhoneCannotReachTheDaemonsPortThroughItsOwnTunnel(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		s := NewStock(t)
-		wrapped := Datagram(s.Member.Addr, s.Gateway.Member.Addr)
-		header.UDP(header.IPv4(wrapped).Payload()).SetDestinationPort(s.Gateway.LocalAddr().Port())
+		plain := Datagram(s.Member.Addr, s.Gateway.Member.Addr)
+		header.UDP(header.IPv4(plain).Payload()).SetDestinationPort(s.Gateway.LocalAddr().Port())
+		keepalive := [wg.Overhead]byte{byte(wg.Transport)}
+		wrapped := header.IPv4(slices.Concat(plain[:header.IPv4MinimumSize+header.UDPMinimumSize], keepalive[:]))
+		wrapped.SetTotalLength(uint16(len(wrapped)))
+		header.UDP(wrapped.Payload()).SetLength(wrapped.PayloadLength())
 		s.TUN.Outbound <- wrapped
 		if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr) != 1 {
 			t.Errorf("%d of its two datagrams arrived", s.Gateway.GotFrom(s.Member.Addr))
+		}
+		s.TUN.Outbound <- plain
+		if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr) != 3 {
+			t.Error("another protocol on that port number was dropped")
 		}
 	})
 }

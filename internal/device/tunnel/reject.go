@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 // looped reports whether a packet that has passed the gate comes from the daemon's own socket.
@@ -29,7 +30,7 @@ func (t *Tunnel) loopedByPhone(verdict *policy.Verdict, packet []byte) bool {
 		return false
 	}
 	body, ok := ippacket.Payload(packet, policy.UDP, header.UDPMinimumSize)
-	return ok && header.UDP(body).DestinationPort() == t.port
+	return ok && header.UDP(body).DestinationPort() == t.port && wg.KindOf(header.UDP(body).Payload()) != wg.Malformed
 }
 
 // refuseLocal disposes of a packet from this device's stack that cannot leave.

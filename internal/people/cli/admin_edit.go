@@ -103,8 +103,8 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 	if err == nil && (gone == nil || slices.Contains(m.Routes, dropped[0])) {
 		return m.Key, nil
 	}
-	for _, v := range r.Vacancies() {
-		if slices.Contains(gone, v.Gateway) && !v.Released && v.Subnet == dropped[0] {
+	for _, v := range r.Closed() {
+		if slices.Contains(gone, v.Gateway) && v.Subnet == dropped[0] {
 			return v.Gateway, nil
 		}
 	}

@@ -108,6 +108,9 @@ func (s State) save(dir string) error {
 	}
 	err = store.WriteFile(filepath.Join(dir, fenceFile), append(data, '\n'))
 	spare := filepath.Join(dir, spareFile)
+	if err == nil && loadSpare(dir).Version != 0 { // it could be dated later than a fence that is lifted
+		return overwrite(spare, []byte("\n"))
+	}
 	if !s.Fence.Address.IsValid() {
 		return err
 	}

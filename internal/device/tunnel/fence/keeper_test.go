@@ -1,13 +1,18 @@
 package fence
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 // The gateway is removed while the device is off, in a log that forgets its subnet.
@@ -26,5 +31,19 @@ func TestARestartRemembersSubnetsInFormat1(t *testing.T) {
 	_, logged := policy.NewLayout(org.Head.Roster, self).Vacancy(box)
 	if err != nil || !remembered || logged {
 		t.Errorf("closed by the saved file: %v; by the log alone: %v; %v", remembered, logged, err)
+	}
+}
+
+func TestAFenceThatIsSavedEndsTheOneThatAFullDiskLeft(t *testing.T) {
+	dir := t.TempDir()
+	old, _ := json.Marshal(State{Version: fenceVersion, Fence: netplan.Fence{Since: policy.Since{Position: 9}}})
+	if err := os.WriteFile(filepath.Join(dir, spareFile), fmt.Appendf(nil, "%s %s\n", lineSum(old), old), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := (State{Version: fenceVersion, Fence: netplan.Fence{Lifted: true}}).save(dir); err != nil {
+		t.Fatal(err)
+	}
+	if saved, err := Read(dir); err != nil || !saved.Fence.Lifted {
+		t.Errorf("it reads %+v, %v", saved.Fence, err)
 	}
 }

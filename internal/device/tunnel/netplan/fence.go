@@ -68,6 +68,19 @@ type Subnet struct {
 	Former bool `json:"former,omitempty"`
 }
 
+// onlyFormer returns the parts of a former subnet that no present one holds.
+func (f Fence) onlyFormer(hosts netip.Prefix) []netip.Prefix {
+	var b netipx.IPSetBuilder
+	b.AddPrefix(hosts)
+	for _, subnet := range f.Subnets {
+		if !subnet.Former {
+			b.RemovePrefix(subnet.Hosts)
+		}
+	}
+	parts, _ := b.IPSet() // all are valid
+	return parts.Prefixes()
+}
+
 // Follow returns the fence for a layout. It stays as it is for a device that has been removed, or holds no log or an older one.
 func (f Fence) Follow(l *policy.Layout) Fence {
 	self, ok := l.Roster.Member(l.Self)

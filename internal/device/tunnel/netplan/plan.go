@@ -252,8 +252,12 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 		named := func(e hostconf.Subnet) bool { return Holds(e.Hosts, hosts) && e.Link == local.Link.Name }
 		switch {
 		case served || slices.ContainsFunc(p.Proved, here):
-		case proved, (s.TrustsNamedLinks || subnet.Former) && slices.ContainsFunc(s.Settings.Subnets, named):
+		case proved, s.TrustsNamedLinks && slices.ContainsFunc(s.Settings.Subnets, named):
 			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+		case subnet.Former && slices.ContainsFunc(s.Settings.Subnets, named):
+			for _, part := range f.onlyFormer(hosts) {
+				p.Proved = append(p.Proved, Network{part, local.Link, local.Own})
+			}
 		case pending || warned:
 		case subnet.Former:
 			warned = true

@@ -167,6 +167,20 @@ func TestTheOwnerCanReleaseOnlyAFormerSubnet(t *testing.T) {
 	}
 }
 
+func TestAFormerSubnetIsReleasedApartFromWhatIsStillRouted(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	f.Subnets[0].Former = true
+	f.Subnets = append(f.Subnets, netplan.Subnet{Hosts: netip.MustParsePrefix("192.168.1.48/28")})
+	p := netplan.New(f, plantest.LAN("192.168.1.5/24", "192.168.1.1"), netplan.Situation{Settings: plantest.Named("192.168.1.0/24", "eth0")})
+	var released []netip.Prefix
+	for _, n := range p.Proved {
+		released = append(released, n.Prefix)
+	}
+	if !plantest.Covers(released, "192.168.1.200") || plantest.Covers(released, "192.168.1.50") {
+		t.Errorf("it releases %v", released)
+	}
+}
+
 func TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink(t *testing.T) {
 	f, n := plantest.Fence(2, 4), plantest.LAN("192.168.1.5/24", "192.168.1.1")
 	f.Served, f.Subnets = []netip.Prefix{n.Networks[0].Prefix}, nil

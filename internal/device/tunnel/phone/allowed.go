@@ -51,10 +51,8 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 		for _, pool := range r.Pools() {
 			t.ranges = append(t.ranges, pool.Range)
 		}
-		for _, v := range r.Vacancies() {
-			if !v.Released {
-				t.subnets = append(t.subnets, v.Subnet)
-			}
+		for _, v := range r.Closed() {
+			t.subnets = append(t.subnets, v.Subnet)
 		}
 	}
 	slices.SortFunc(t.subnets, func(a, b netip.Prefix) int {

@@ -1,0 +1,35 @@
+package policy_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+func TestASubnetThatIsHandedToARemovedGatewayStaysClosedUntilItIsReleased(t *testing.T) {
+	for _, format := range []uint64{4, 5} {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 3)})
+		old, heir, self := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-2"), org.Key("clinic-1-device-1")
+		subnet := []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+		edit := func(edits ...roster.MemberEdit) roster.Change {
+			return org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: edits})
+		}
+		closed := func() bool {
+			_, vacant := policy.NewLayout(org.Head.Roster, self).Vacancy(netip.MustParseAddr("192.168.7.9"))
+			return vacant
+		}
+		org.Append(edit(roster.MemberEdit{Key: old, AddRoutes: subnet}))
+		handover := edit(roster.MemberEdit{Key: old, DropRoutes: subnet}, roster.MemberEdit{Key: heir, AddRoutes: subnet})
+		org.Append(org.Change(roster.Change{Remove: []wire.Key{heir}}))
+		if org.Append(handover); !closed() {
+			t.Errorf("format %d: the subnet is unguarded", format)
+		}
+		if org.Append(edit(roster.MemberEdit{Key: heir, DropRoutes: subnet})); closed() {
+			t.Errorf("format %d: the subnet cannot be released", format)
+		}
+	}
+}

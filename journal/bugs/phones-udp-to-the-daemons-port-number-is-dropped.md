@@ -1,0 +1,8 @@
+# A phone's UDP to the daemon's port number was dropped
+
+- **Found by** an independent tester (a model) of clients and the data path.
+- **How it showed.** With the gateway on port 443, a phone's QUIC to any routed machine was dropped as a routing loop.
+- **Cause.** The check for a packet that a phone has sealed twice went by the port alone.
+- **Fix.** The payload must also be a WireGuard message.
+- **Cost.** A second WireGuard server behind the gateway cannot use the daemon's port number.
+- **Test.** `TestAPhoneCannotReachTheDaemonsPortThroughItsOwnTunnel` in `internal/device/tunnel`.
