@@ -15,10 +15,8 @@ func (r *Roster) Foresee(c Change) (after *Roster, err error) {
 	if c.Seen == 0 {
 		return after, nil
 	}
-	for _, problem := range problems {
-		if errors.Is(problem, errForgotten) || errors.Is(problem, errManyEdits) {
-			return after, problem
-		}
+	if err := guesswork(problems); err != nil {
+		return after, err
 	}
 	if key, lost := r.lostTrackOf(&c); lost {
 		return after, fmt.Errorf("%w: %s was removed too long ago to tell what has its rules now; propose this afresh once what waits is accepted", ErrOverruled, r.Label(key))
@@ -28,10 +26,24 @@ func (r *Roster) Foresee(c Change) (after *Roster, err error) {
 	}
 	d := r.newDraft()
 	d.trial = true
-	if meant, _ := d.applyAll(r.Authority(), []Change{c}); !SameAccess(after, meant) || !slices.EqualFunc(after.Closed(), meant.Closed(), Vacancy.Same) {
+	meant, problems := d.applyAll(r.Authority(), []Change{c})
+	if !SameAccess(after, meant) || !slices.EqualFunc(after.Closed(), meant.Closed(), Vacancy.Same) {
 		return after, fmt.Errorf("%w: after the changes ahead of it, a log in format %d would not do as this says; propose it afresh once they are accepted", ErrOldFormat, r.Format())
 	}
+	if len(c.Networks) > 0 {
+		return after, guesswork(problems)
+	}
 	return after, nil
+}
+
+// guesswork returns the first problem that comes from the limits of merging.
+func guesswork(problems []error) error {
+	for _, problem := range problems {
+		if errors.Is(problem, errForgotten) || errors.Is(problem, errManyEdits) {
+			return problem
+		}
+	}
+	return nil
 }
 
 // lostTrackOf finds a device whose rule a change withdraws, and which may have left that rule to a successor that r has forgotten.

@@ -33,6 +33,9 @@ func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
 		m.allow(e.Name, nil, e.Allow)
 		return precedent
 	}
+	if m.mergesExactly() && m.forgotten && open && !e.Open && !e.Only { // a clearing that this would overrule has taken the other rules
+		m.noteRules(e.Name, NetworkEdit{Revoke: e.Revoke}, errForgotten)
+	}
 	if !e.Open {
 		n.Rules, open = m.reinstate(n), false
 	}

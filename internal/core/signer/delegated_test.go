@@ -574,3 +574,25 @@ func TestNewsMakesNoAgentOutbidAnother(t *testing.T) {
 		t.Error("it still waits after a quiet round")
 	}
 }
+
+func TestAWaitingEditDoesNotHoldUpADelegatesRemoval(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	h.propose(9, h.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: h.org.Key("laptop"), Expires: 1 << 33}}})
+	h.ask(h.remove("laptop"))
+	for i := range 10 {
+		h.round(1+i%5, h.mesh, true)
+	}
+	if !h.mesh.Barred(h.org.Key("laptop")) {
+		t.Error("the laptop is not cut off")
+	}
+}
+
+func TestApprovingAllCoversALeaverWhoseNewDeviceWasNeverAdded(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	leaver := h.remove("laptop")
+	leaver.Remove = append(leaver.Remove, h.hire("new").Add[0].Key)
+	h.propose(9, h.mesh, leaver)
+	if covered, left := h.begin(8, h.mesh).Routine(); len(covered) != 1 {
+		t.Errorf("it leaves out %+v", left)
+	}
+}

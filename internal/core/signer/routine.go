@@ -74,7 +74,7 @@ func (s *Session) suspect(item Item, sit Situation) string {
 		return "it is in a delegate's name, and the agents have not approved it"
 	case s.PutOff(&c) && !item.Approved:
 		return "the admins have put this seating off"
-	case open && c.Format == 0 && slices.ContainsFunc(c.Remove, s.unheardOf): // a switch of format bars old WireGuard keys
+	case open && c.Format == 0 && len(c.Remove) > 0 && len(lists.Filter(c.Remove, s.unheardOf)) == len(c.Remove): // a switch of format bars old WireGuard keys
 		return "it removes a key that no device has"
 	case open && c.OnlyRemoves() && !item.Approved && s.onceRefused(item):
 		return "a quorum may have rejected it before the admins changed"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -105,7 +106,7 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 		namesake, taken := r.ByName(m.Name)
 		key, removed := o.gone[m.Name]
 		switch {
-		case taken && namesake.Via == m.Via && o.agreed(namesake, *m, row):
+		case taken && namesake.Via == m.Via && o.agreed(namesake, *m, row, math.MaxInt64):
 			known, member, m.Key = namesake, true, namesake.Key
 			delete(o.fresh, file)
 		case !taken && removed && o.fresh[file] != nil:
@@ -115,10 +116,10 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 	}
 	replaced := cmp.Or(row.Replace, o.defaults.Replace)
 	switch gone, removed := r.Removed(m.Key); {
-	case replaced != "" && !anyRemoved(r, replaced):
+	case replaced != "" && !hasReplaced(r, m.Key, replaced):
 		return false
 	case o.csv == "": // a delegate is told to run its command again
-		if !member || !o.delegated() || o.wantsVoucher(row) || !o.agreed(known, *m, row) {
+		if !member || !o.delegated() || o.wantsVoucher(row) || !o.agreed(known, *m, row, roster.RequestLifetime) {
 			return false
 		}
 	case !member && removed && gone.Name == m.Name:
@@ -127,20 +128,27 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 		return false
 	case !member || known.Name != m.Name || o.wantsVoucher(row) && !r.Authority().IsVoucher(known.Key):
 		return false
-	case !o.agreed(known, *m, row):
+	case !o.agreed(known, *m, row, roster.RequestLifetime):
 		o.notef("WARNING: %s: line %d: %s is already a member, but differs from this row. To change it, use 'qmesh edit' or 'qmesh route add'.", o.csv, row.Line, m.Name)
 	}
 	o.skipped = append(o.skipped, m.Key)
 	return true
 }
 
-func anyRemoved(r *roster.Roster, device string) bool {
-	return slices.ContainsFunc(policy.Candidates(r, device), func(c policy.Candidate) bool { return c.Member == nil })
+// hasReplaced reports whether a key has taken the place of a device, and no other member goes by that name.
+func hasReplaced(r *roster.Roster, key wire.Key, device string) bool {
+	meant := slices.DeleteFunc(policy.Candidates(r, device), func(c policy.Candidate) bool { return c.Key == key })
+	return !slices.ContainsFunc(meant, func(c policy.Candidate) bool { return c.Member != nil }) &&
+		slices.ContainsFunc(meant, func(c policy.Candidate) bool {
+			_, remembered := r.Place(c.Key)
+			return !remembered || r.Holder(c.Key) == r.Holder(key)
+		})
 }
 
-// agreed is agrees as of an earlier run, when a time from now such as 14d ended sooner.
-func (o *rollout) agreed(known *roster.Member, asked roster.Member, row inventory.Row) bool {
-	if _, fromNow := parseSpan(cmp.Or(row.Expires, o.defaults.Expires)); fromNow && known.Expires != 0 {
+// agreed is agrees as of a run within some time, when a time from now such as 14d ended sooner.
+func (o *rollout) agreed(known *roster.Member, asked roster.Member, row inventory.Row, within time.Duration) bool {
+	_, fromNow := parseSpan(cmp.Or(row.Expires, o.defaults.Expires))
+	if fromNow && known.Expires != 0 && float64(asked.Expires)-float64(known.Expires) <= within.Seconds() {
 		asked.Expires = min(asked.Expires, known.Expires)
 	}
 	return o.agrees(known, &asked, row)

@@ -2,6 +2,7 @@ package policyfile
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -159,6 +160,20 @@ func TestUndoneFollowsDevicesAndClearings(t *testing.T) {
 	expect("network clinic-1\nclosed", 1)
 	land(first, true)
 	expect(first+"any -> any tcp/22", 0)
+	land(first+"any -> any tcp/22", true)
+	land("network clinic-1\nopen", false)
+	land(first, false)
+	expect(first+"any -> any tcp/22", 1)
+
+	gateway, _ := r.ByName("clinic-1-gateway")
+	subnet := []netip.Prefix{netip.MustParsePrefix("192.168.77.0/24")}
+	r = apply(t, r, roster.Change{Edit: []roster.MemberEdit{{Key: gateway.Key, AddRoutes: subnet}}})
+	gateway, _ = r.Member(gateway.Key)
+	pairing := &roster.Pairing{Gateway: gateway.Key, Shared: []netip.Addr{netip.MustParseAddr("192.168.77.2")}}
+	r = apply(t, r, roster.Change{Edit: []roster.MemberEdit{{Key: heir.Key, AddRoutes: gateway.Routes, Standby: pairing}}})
+	land(first+"any -> device:clinic-1-gateway,192.168.77.9 tcp/104", false)
+	r = apply(t, r, roster.Change{Remove: []wire.Key{gateway.Key}, AddVouchers: []wire.Key{heir.Key}})
+	expect(first, 1)
 }
 
 func TestManyWideAssertionsFitTheCoop(t *testing.T) {

@@ -78,7 +78,10 @@ type Undoing struct {
 func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time.Time) (found []Undoing) {
 	newestFirst := map[string][]Undoing{}
 	for i, change := range slices.Backward(earlier) {
-		for _, edit := range change.Networks {
+		if len(change.Networks) == 0 {
+			continue
+		}
+		for _, edit := range r.Forward(&roster.Change{Seen: change.Seen, Networks: change.Networks}).Networks {
 			edit.Allow, edit.Revoke = asNamedNow(r, edit.Allow), asNamedNow(r, edit.Revoke)
 			newestFirst[edit.Name] = append(newestFirst[edit.Name], Undoing{i, edit})
 		}
@@ -93,8 +96,9 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 			}
 		}
 		for _, rule := range edit.Allow {
+			stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
 			reverses(roster.NetworkEdit{Revoke: []roster.Rule{rule}}, func(u Undoing) bool {
-				return u.Part.Open && present.Open() || slices.ContainsFunc(u.Part.Revoke, rule.Equal)
+				return u.Part.Open && (present.Open() || stood) || slices.ContainsFunc(u.Part.Revoke, rule.Equal)
 			})
 		}
 		for _, rule := range edit.Revoke {

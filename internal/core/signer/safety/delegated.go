@@ -67,13 +67,16 @@ func (v *View) yieldsToAdmins(c *roster.Change) error {
 // overlap says what an admins' change does that a request must wait for, if anything.
 func (v *View) overlap(c, other *roster.Change) string {
 	r := v.Tip.Roster
-	named := other.Names()
+	var named []wire.Key
 	switch {
 	case other.Warrant != nil:
 		return ""
 	case slices.Contains(other.Revoke, c.Warrant.Key):
 		return "would revoke the delegation"
 	case c.OnlyAsksToRemove(): // which lands whole whatever else does, and may be of a stolen device
+		promotions := *other
+		promotions.Edit = lists.Filter(other.Edit, func(e roster.MemberEdit) bool { return len(e.AddRoutes) > 0 })
+		named = promotions.Names()
 	case slices.Contains(other.Revoked(), c.Warrant.Key):
 		return "would replace the delegation"
 	default:
