@@ -11,7 +11,8 @@ Seals, grants and answers to polls each had their own idea of when a restore was
 4. At a sole voucher, such votes are dated from a minute before the start, every device answers with nothing newer, and most of them (two at least) have kept their disks.
 
 Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.
-That admin's tool refuses an older log, or sends its old vote again. An entry may have been sealed if its old votes and the admins who have not voted since make a quorum.
+That admin's tool refuses an older log, or sends its old vote again. An entry may have been sealed if its votes and the admins who have not been heard since make a quorum.
+At first only votes with old dates counted, and [a resumed clock forked the log](bugs/restored-voucher-with-a-resumed-clock-forks-the-log.md).
 
 | option | why not |
 |---|---|

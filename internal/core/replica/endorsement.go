@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 )
 
@@ -108,11 +110,12 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 
 // endorsing returns the entries that have a quorum of new votes, and no rival.
 func (v *vouching) endorsing(isNew func(chain.Vote) bool) []*chain.Node {
+	doubts := v.perhapsSealed(v.heard(isNew))
 	return lists.Filter(v.r.ledger.Nodes(), func(n *chain.Node) bool {
 		if _, sealable := v.r.ledger.Ballot(n); !sealable || slices.Contains(v.endorsement.stored, n.Hash) {
 			return false
 		}
-		return lists.Every(n.Votes, isNew) && (v.reseats(n) || v.rival(n, isNew) == nil)
+		return lists.Every(n.Votes, isNew) && (v.reseats(n) || v.rival(n, doubts) == nil)
 	})
 }
 
@@ -121,19 +124,42 @@ func (v *vouching) reseats(n *chain.Node) bool {
 	return ballot.Set != v.r.ledger.Head().Vouchers().ID
 }
 
-// rival returns an entry that n passes over, and that may have been sealed before the restore:
-// its old votes make a quorum with the admins who have not voted since.
-func (v *vouching) rival(n *chain.Node, isNew func(chain.Vote) bool) *chain.Node {
-	l, present := v.r.ledger, map[wire.Key]bool{}
-	for _, other := range l.Nodes() {
-		for _, vote := range lists.Filter(other.Votes, isNew) {
-			present[vote.Admin] = true
+// heard returns the admins whose tools have sent all their old votes since the restore.
+func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
+	heard := map[wire.Key]bool{}
+	for _, n := range v.r.ledger.Nodes() {
+		for _, vote := range lists.Filter(n.Votes, isNew) {
+			heard[vote.Admin] = true
 		}
 	}
-	absent := len(l.Roster().Authority().Admins) - len(present)
-	for _, other := range l.Nodes() {
-		old := lists.Filter(other.Votes, func(vote chain.Vote) bool { return present[vote.Admin] && !isNew(vote) })
-		if other != n && !l.Extends(n.Ref(), other.Ref()) && len(old)+absent >= other.Needs() {
+	return heard
+}
+
+// perhapsSealed returns the entries whose votes make a quorum with the admins who have not been heard, as do those of all their ancestors.
+// Every vote counts, whatever its date: a clock that went back with the disk makes an old one look new.
+func (v *vouching) perhapsSealed(heard map[wire.Key]bool) (entries []*chain.Node) {
+	nodes, never := v.r.ledger.Nodes(), map[wire.Hash]bool{}
+	slices.SortStableFunc(nodes, func(a, b *chain.Node) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
+	absent := unheard(v.r.ledger.Roster().Authority(), heard)
+	for _, n := range nodes {
+		votes := lists.Filter(n.Votes, func(vote chain.Vote) bool { return heard[vote.Admin] })
+		if never[n.Header.Parent] || len(votes)+absent < n.Needs() {
+			never[n.Hash] = true
+		} else {
+			entries = append(entries, n)
+		}
+	}
+	return entries
+}
+
+func unheard(a *roster.Authority, heard map[wire.Key]bool) int {
+	return len(lists.Filter(a.Admins, func(admin roster.Admin) bool { return !heard[admin.Key] }))
+}
+
+// rival returns the last of some entries that sealing n would leave out.
+func (v *vouching) rival(n *chain.Node, entries []*chain.Node) *chain.Node {
+	for _, other := range slices.Backward(entries) {
+		if !v.r.ledger.Extends(n.Ref(), other.Ref()) {
 			return other
 		}
 	}
@@ -156,9 +182,9 @@ func (v *vouching) unprovenWarnings() []string {
 		if v.endorsement.given || !n.Saved || !lists.Every(n.Votes, v.fresh) {
 			continue
 		}
-		if lost := v.rival(n, v.fresh); lost != nil {
+		if lost := v.rival(n, v.perhapsSealed(v.heard(v.fresh))); lost != nil {
 			return append(warnings, fmt.Sprintf("the admins have signed, but another entry may have been accepted at position %d before the restore; "+
-				"connect a device that holds the newer log, or have the other admins sign a change here too, or run 'qmesh reseat' here", lost.Header.Position))
+				"connect a device that holds the newer log, or approve what waits, or have the other admins sign a change here too, or run 'qmesh reseat' here", lost.Header.Position))
 		}
 	}
 	return warnings

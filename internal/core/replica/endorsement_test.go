@@ -39,28 +39,49 @@ func TestVouchersThatAreRestoredTogetherWaitForTheAdmins(t *testing.T) {
 	}
 }
 
+// voteInTurn has some admins vote for n at this device, each by a command.
+func (d *device) voteInTurn(n *chain.Node, cast time.Time, admins ...wire.Signer) {
+	for _, admin := range admins {
+		v, err := chain.SignVote(d.m.org.Scope, admin, n.Header, []wire.Hash{chain.TimeMark(cast.Unix())})
+		if err != nil {
+			d.m.Fatal(err)
+		}
+		d.take(records(chain.Record{Entry: n.Entry, Votes: []chain.Vote{v}}))
+	}
+}
+
+// opener returns an entry that passes over all that waits.
+func (m *mesh) opener() *chain.Node {
+	return m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("new"))}})
+}
+
 func TestAQuorumDoesNotEndorseALogThatMayLackASealedEntry(t *testing.T) {
+	for name, age := range map[string]time.Duration{"a right clock": time.Hour, "a clock that resumed from the backup": 0} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1, 2)
+			g := m.start(gateway(1))
+			g.restore(g.disk.Backup())
+			admins, lost, fresh := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost"))), m.opener()
+			g.voteInTurn(lost, g.time().Wall.Add(-age), admins[0])
+			g.voteInTurn(fresh, g.time().Wall, admins[:5]...)
+			if m.run(time.Minute, g.leased) || g.view.Position > 0 || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "another entry") {
+				t.Fatalf("the four absent admins may have saved the other entry, and it is at %d and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
+			}
+			g.voteInTurn(chaintest.Child(fresh, m.org.Add(newcomer("newer"))), g.time().Wall, admins[5])
+			m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
+		})
+	}
+}
+
+func TestAnEntryBehindOneThatWasNeverSavedIsNoRival(t *testing.T) {
 	m := newMesh(t, 1, 2)
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
-	vote := func(n *chain.Node, cast time.Time, admins ...wire.Signer) {
-		for _, admin := range admins {
-			v, err := chain.SignVote(m.org.Scope, admin, n.Header, []wire.Hash{chain.TimeMark(cast.Unix())})
-			if err != nil {
-				t.Fatal(err)
-			}
-			g.take(records(chain.Record{Entry: n.Entry, Votes: []chain.Vote{v}}))
-		}
-	}
-	admins, lost := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
-	fresh := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("new"))}})
-	vote(lost, g.time().Wall.Add(-time.Hour), admins[0])
-	vote(fresh, g.time().Wall, admins[:5]...)
-	if m.run(time.Minute, g.leased) || g.view.Position > 0 || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "another entry") {
-		t.Fatalf("the four absent admins may have saved the other entry, and it is at %d and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
-	}
-	vote(chaintest.Child(fresh, m.org.Add(newcomer("newer"))), g.time().Wall, admins[5])
-	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
+	admins, typo, then := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("typo"))), g.time().Wall.Add(-time.Hour)
+	g.voteInTurn(typo, then, admins[8])
+	g.voteInTurn(chaintest.Child(typo, m.org.Add(newcomer("queued"))), then, admins[:5]...)
+	g.voteInTurn(m.opener(), g.time().Wall, admins[:5]...)
+	m.await("it has a lease", 10*time.Second, g.leased)
 }
 
 func TestARestoredVoucherThatOthersLeaseStaysUnprovenThroughARestart(t *testing.T) {
