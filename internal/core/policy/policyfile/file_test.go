@@ -172,7 +172,8 @@ func TestUndoneFollowsDevicesAndClearings(t *testing.T) {
 	pairing := &roster.Pairing{Gateway: gateway.Key, Shared: []netip.Addr{netip.MustParseAddr("192.168.77.2")}}
 	r = apply(t, r, roster.Change{Edit: []roster.MemberEdit{{Key: heir.Key, AddRoutes: gateway.Routes, Standby: pairing}}})
 	land(first+"any -> device:clinic-1-gateway,192.168.77.9 tcp/104", false)
-	r = apply(t, r, roster.Change{Remove: []wire.Key{gateway.Key}, AddVouchers: []wire.Key{heir.Key}})
+	r = apply(t, r, roster.Change{AddVouchers: []wire.Key{heir.Key}})
+	r = apply(t, r, roster.Change{Remove: []wire.Key{gateway.Key}})
 	expect(first, 1)
 }
 

@@ -81,7 +81,7 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 		if len(change.Networks) == 0 {
 			continue
 		}
-		for _, edit := range r.Forward(&roster.Change{Seen: change.Seen, Networks: change.Networks}).Networks {
+		for _, edit := range r.Forward(&roster.Change{Seen: 1, Networks: change.Networks}).Networks {
 			edit.Allow, edit.Revoke = asNamedNow(r, edit.Allow), asNamedNow(r, edit.Revoke)
 			newestFirst[edit.Name] = append(newestFirst[edit.Name], Undoing{i, edit})
 		}
