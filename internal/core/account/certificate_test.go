@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 )
@@ -29,5 +31,28 @@ func TestOnlyApprovalsNameTheDeciders(t *testing.T) {
 		if d.want(r, want+" withdrew [] late [] rejected []"); r.SignersUnknown == approvalsCame || r.CutOff.IsZero() {
 			t.Errorf("with approvals %t: %+v", approvalsCame, r)
 		}
+	}
+}
+
+func TestEachKeyOfALargeRemovalKeepsItsSignersAndObjector(t *testing.T) {
+	d := newDeviceIn(t, 4)
+	for i := range 1000 {
+		d.keys = append(d.keys, wire.Key(wire.Digest("test", i)))
+	}
+	d.keys = lists.SortedSet(d.keys)
+	d.sign(d.Admins[0])
+	d.say(false, d.Admins[4])
+	d.sign(d.Admins[:3]...)
+	read, c := Decisions(&d.disk), d.Remove(phone)
+	for _, key := range d.keys {
+		decision, err := read(key)
+		d.must(err)
+		d.want(Logged(&c, nil, d.Head.Mandate(), d.Head.Roster, key, decision), "signed [admin1 admin2 admin3] withdrew [] late [] rejected [admin5]")
+		if t.Failed() {
+			return
+		}
+	}
+	if data, _ := Export(&d.disk); len(data) > 400*len(d.keys) {
+		t.Errorf("the notes take %d bytes", len(data))
 	}
 }

@@ -28,6 +28,8 @@ type Decision struct {
 	// Certificate takes the place of Orders and Signing from format 4 on. It is stored apart, under its id.
 	Certificate   chain.RemovalCertificate `cbor:"6,keyasint,omitzero"`
 	CertificateID wire.Hash                `cbor:"7,keyasint,omitzero"`
+	// Apart is set only on disk, where it names the Withdrawals that are stored by themselves.
+	Apart []wire.Hash `cbor:"8,keyasint,omitempty"`
 
 	// loose holds the signatures against a key that is not logged, for their times.
 	loose []chain.Signature
@@ -36,7 +38,7 @@ type Decision struct {
 const (
 	version        = 1
 	decisionPrefix = "account/decision/"
-	// maxNoted bounds the bytes of decisions that one piece of news writes, since each key of a long list gets the whole list.
+	// maxNoted bounds the bytes of decisions with Orders that one piece of news writes, since each key of a long list gets the whole list.
 	maxNoted = 1 << 20
 )
 
@@ -104,8 +106,15 @@ func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) { return De
 
 // readNote is ReadDecision without the Certificate.
 func readNote(disk store.Reader, key wire.Key) (Decision, error) {
+	return longWithdrawals{}.readNote(disk, key)
+}
+
+func (long longWithdrawals) readNote(disk store.Reader, key wire.Key) (Decision, error) {
 	d, err := read[Decision](disk, decisionPrefix+key.String())
-	if len(d.Orders) == 0 {
+	if err == nil {
+		d, err = long.join(disk, d)
+	}
+	if err != nil || len(d.Orders) == 0 {
 		return d, err
 	}
 	s, err := read[Signing](disk, signingPrefix+key.String())
@@ -143,8 +152,9 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 			keys, listed[key] = append(keys, key), true
 		}
 	}
+	long := longWithdrawals{}
 	for i, size := 0, 0; i < len(keys) && size < maxNoted; i++ {
-		d, err := readNote(disk, keys[i])
+		d, err := long.readNote(disk, keys[i])
 		if err != nil {
 			return nil, err
 		}
@@ -161,9 +171,11 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 			begun[keys[i]] = d
 		}
 		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 || byCertificate {
-			data := d.stored()
+			data := long.part(d, &notes).stored()
 			notes.Put(decisionPrefix+keys[i].String(), data)
-			size += len(data)
+			if len(d.Orders) > 0 {
+				size += len(data)
+			}
 		}
 	}
 	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, l, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
