@@ -39,6 +39,8 @@ type inquiry struct {
 
 // A Report is the proof so far that a key is cut off. Its lists are sorted.
 type Report struct {
+	// Former holds the receipts of devices that have been removed since they signed.
+	Former []Signed
 	// Signed names the members whose receipts this device has verified, and
 	// Missing the other members that run qmesh.
 	Signed, Missing []string
@@ -82,6 +84,12 @@ func (c *Service) Inquire(now time.Duration, barred wire.Key) Report {
 		}
 	}
 	r := c.facts.Tally(q.signed)
+	for device, s := range q.signed {
+		if c.facts.Barred(device) {
+			r.Former = append(r.Former, s)
+		}
+	}
+	slices.SortFunc(r.Former, func(a, b Signed) int { return a.Key.Compare(b.Key) })
 	r.Since, r.Contained = c.contained(q)
 	r.PassedOver, r.Counting = c.awaited(q), len(r.Missing) > 0 && now-q.began < countingTakes
 	return r

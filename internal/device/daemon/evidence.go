@@ -71,7 +71,7 @@ func (d *Daemon) Evidence(ctx context.Context, device string) ([]byte, error) {
 	}
 	e, err := ask(d, func(r *replica.Replica, now clock.Time) (incident.Evidence, error) {
 		receipts, err := r.Receipts(now, key)
-		e := incident.Evidence{Device: key, Receipts: receipts.Receipts, Visits: statements, Time: now.Wall.UnixMilli()}
+		e := incident.Evidence{Device: key, Receipts: slices.Concat(receipts.Receipts, receipts.Former), Visits: statements, Time: now.Wall.UnixMilli()}
 		if err != nil {
 			return e, err
 		}

@@ -33,6 +33,8 @@ type Account struct {
 	Complete bool      `json:"complete"`
 	Receipts []Receipt `json:"receipts"`
 	Missing  []string  `json:"missing"`
+	// Former holds the receipts of devices that have been removed since.
+	Former []Receipt `json:"former_receipts,omitempty"`
 	// LeasesEnd is the gatherer's bound on the leases of those.
 	LeasesEnd time.Time `json:"leases_end,omitzero"`
 	// Joined and Left name the devices that were added and removed afterwards.
@@ -58,6 +60,12 @@ type Receipt struct {
 	Barred     time.Time `json:"barred,omitzero"`
 	LastPacket time.Time `json:"last_packet,omitzero"`
 	Started    time.Time `json:"started,omitzero"`
+
+	key wire.Key
+}
+
+func newReceipt(device, site string, s receipt.Signed) Receipt {
+	return Receipt{device, site, account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started), s.Key}
 }
 
 func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
@@ -106,7 +114,10 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 		a.Reports = append(a.Reports, Report{r.Label(report.Claim.Reporter), report.Claim.Reason, account.Instant(report.Claim.Time), dismissers[report.Claim.ID()]})
 	}
 	if a.readReceipts(l, trace, e.Receipts); e.Version >= 5 {
-		a.Reach = newReach(e, l, a, trace.Joined)
+		a.Reach = newReach(e, l, a, trace)
+	}
+	if e.Version >= 6 {
+		a.readFormerReceipts(r, trace, e.Receipts)
 	}
 	return a, nil
 }
@@ -157,20 +168,28 @@ func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.
 	tally := receipt.Facts{Roster: l.Roster(), Barred: l.Barred, Excused: trace.Joined}.Tally(signed)
 	for _, s := range tally.Receipts {
 		m, _ := l.Roster().Member(s.Key)
-		a.Receipts = append(a.Receipts, Receipt{m.Name, m.Networks[0], account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started)})
+		a.Receipts = append(a.Receipts, newReceipt(m.Name, m.Networks[0], s))
 	}
 	slices.SortFunc(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
 	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
 }
 
+func (a *Account) readFormerReceipts(r *roster.Roster, trace Trace, receipts []receipt.Signed) {
+	for _, s := range receipts {
+		if trace.Left[s.Key] {
+			a.Former = append(a.Former, newReceipt(r.Label(s.Key)+sinceRemoved, "none", s))
+		}
+	}
+}
+
 // Supersedes reports whether a is of the same removal as old, and proves all that old does.
 func (a *Account) Supersedes(old *Account) bool {
-	signed := map[string]Receipt{}
-	for _, r := range a.Receipts {
-		signed[r.Device] = r
+	signed := map[wire.Key]Receipt{}
+	for _, r := range slices.Concat(a.Receipts, a.Former) {
+		signed[r.key] = r
 	}
-	receipts := lists.Every(old.Receipts, func(earlier Receipt) bool {
-		r, ok := signed[earlier.Device]
+	receipts := lists.Every(slices.Concat(old.Receipts, old.Former), func(earlier Receipt) bool {
+		r, ok := signed[earlier.key]
 		return ok && r.covers(earlier)
 	})
 	reports := lists.Every(old.Reports, func(earlier Report) bool { return slices.ContainsFunc(a.Reports, earlier.within) })

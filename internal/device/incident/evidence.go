@@ -19,7 +19,8 @@ import (
 // Version 1 has none of the fields after Sig. Up to version 2, an entry's voters stand for signers who are not known.
 // Up to version 3, the entry's votes date the signatures, and a retired admin's dismissal and the other removals that are not logged go unsaid.
 // Up to version 4, it has no journals.
-const version = 5
+// Up to version 5, it names no delegate, and leaves out the journals and receipts of devices that have been removed.
+const version = 6
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {

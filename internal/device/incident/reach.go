@@ -23,6 +23,8 @@ type Reach struct {
 	Journals []Journal `json:"journals"`
 	// Silent names the devices whose journals are not in the record.
 	Silent []string `json:"silent"`
+	// Retired names the devices that were removed before this one, and so were never asked.
+	Retired []string `json:"retired,omitempty"`
 }
 
 // A Journal is one device's signed statement.
@@ -32,6 +34,7 @@ type Journal struct {
 	Visits []Visit   `json:"visits"`
 	Gaps   []Gap     `json:"gaps"`
 
+	key   wire.Key
 	bytes uint64
 }
 
@@ -57,7 +60,7 @@ type Gap struct {
 	Until time.Time `json:"until"`
 }
 
-func newReach(e Evidence, l *chain.Ledger, a *Account, joined map[wire.Key]bool) *Reach {
+func newReach(e Evidence, l *chain.Ledger, a *Account, trace Trace) *Reach {
 	r, stated := l.Roster(), map[wire.Key]visits.Statement{}
 	for _, s := range e.Visits {
 		stated[s.Device] = s
@@ -65,20 +68,40 @@ func newReach(e Evidence, l *chain.Ledger, a *Account, joined map[wire.Key]bool)
 	reach := &Reach{Asked: r.Authority().IsVoucher(e.Gatherer), Journals: []Journal{}, Silent: append([]string{}, a.Left...)}
 	for m := range r.Members() {
 		switch s, ok := stated[m.Key]; {
-		case m.Phone(), l.Barred(m.Key), joined[m.Key]:
+		case m.Phone(), l.Barred(m.Key), trace.Joined[m.Key]:
 		case ok:
 			reach.Journals = append(reach.Journals, newJournal(r, m.Name, a.Device, s))
 		default:
 			reach.Silent = append(reach.Silent, m.Name)
 		}
 	}
+	if e.Version >= 6 {
+		reach.addRemoved(r, a, trace, stated)
+	}
 	slices.Sort(reach.Silent)
-	slices.SortFunc(reach.Journals, func(a, b Journal) int { return cmp.Compare(a.Device, b.Device) })
+	slices.SortFunc(reach.Journals, func(a, b Journal) int { return cmp.Or(cmp.Compare(a.Device, b.Device), a.key.Compare(b.key)) })
 	return reach
 }
 
+// addRemoved accounts for each device that is a member no longer.
+func (r *Reach) addRemoved(members *roster.Roster, a *Account, trace Trace, stated map[wire.Key]visits.Statement) {
+	for key := range trace.Left {
+		if s, ok := stated[key]; ok {
+			r.Journals = append(r.Journals, newJournal(members, members.Label(key)+sinceRemoved, a.Device, s))
+			i := slices.Index(r.Silent, members.Label(key))
+			r.Silent = slices.Delete(r.Silent, i, i+1)
+		}
+	}
+	for gone := range members.AllRemoved() {
+		if earlier := gone.Key != a.Key && !trace.Left[gone.Key] && !trace.Joined[gone.Key]; earlier && gone.Name != "" {
+			r.Retired = append(r.Retired, gone.Name)
+		}
+	}
+	slices.Sort(r.Retired)
+}
+
 func newJournal(r *roster.Roster, device, removed string, s visits.Statement) Journal {
-	j := Journal{Device: device, Time: account.Instant(s.Time), Visits: []Visit{}, Gaps: []Gap{}, bytes: visits.Bytes(s.Lines)}
+	j := Journal{Device: device, Time: account.Instant(s.Time), Visits: []Visit{}, Gaps: []Gap{}, key: s.Device, bytes: visits.Bytes(s.Lines)}
 	for _, l := range s.Lines {
 		v := Visit{
 			First: account.Instant(l.First), Last: account.Instant(l.Last), Outcome: l.Path.Outcome.String(), Service: service(l.Path),
@@ -138,13 +161,20 @@ func (r *Reach) covers(earlier *Reach) bool {
 	if r == nil || earlier == nil {
 		return earlier == nil
 	}
+	held := map[wire.Key]uint64{}
+	for _, j := range r.Journals {
+		held[j.key] = j.bytes
+	}
 	return lists.Every(earlier.Journals, func(old Journal) bool {
-		i, ok := slices.BinarySearchFunc(r.Journals, old.Device, func(j Journal, name string) int { return cmp.Compare(j.Device, name) })
-		return ok && r.Journals[i].bytes >= old.bytes
+		bytes, ok := held[old.key]
+		return ok && bytes >= old.bytes
 	})
 }
 
 // Every record that exists is checked against the words below, so to change one, add a version.
+
+// sinceRemoved tells a device from its replacement, which may have its name.
+const sinceRemoved = " (since removed)"
 
 // Summary says in a sentence how many journals the record holds.
 func (r *Reach) Summary() string {
@@ -164,6 +194,9 @@ func (r *Reach) list(line func(format string, args ...any)) {
 	r.listGaps(line)
 	if len(r.Silent) > 0 {
 		line("\nWhat it reached at these is not known. Each was off, was out of reach, had not heard of the removal, has been removed too, or runs a release that keeps no journal:\n\n%s", strings.Join(r.Silent, "\n"))
+	}
+	if len(r.Retired) > 0 {
+		line("\nThese were removed before it, so they were not asked. What it reached at any that was a member in its time is not known:\n\n%s", strings.Join(r.Retired, "\n"))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/visits"
 )
 
@@ -38,5 +39,29 @@ func TestARecordHasEachJournalAndNamesTheRest(t *testing.T) {
 	e.Visits[0].Lines = nil
 	if _, _, err := examine(t, org, e, gatherer); !errors.Is(err, wire.ErrForged) {
 		t.Errorf("the gatherer hid a visit: %v", err)
+	}
+}
+
+func TestARecordAccountsForDevicesThatAreRemovedBeforeAndAfter(t *testing.T) {
+	const visited, retired = "clinic-1-device-2", "clinic-2-device-2"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	org.Append(org.Remove(retired))
+	org.Append(org.Remove(stolen))
+	line := visits.Line{Path: visits.Path{Proto: 6, Low: 104, High: 104}, First: 1e12, Last: 1e12, Received: 900}
+	s, _ := visits.Statement{Lines: []visits.Line{line}}.Sign(org.Scope, org.Signer(visited), org.Key(stolen))
+	record := func() *Account {
+		e := gather(t, org, org.Ledger(), gatherer, visited)
+		e.Visits = []visits.Statement{s}
+		a, _, err := examine(t, org, e, gatherer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a
+	}
+	first := record()
+	org.Append(org.Remove(visited))
+	later := record()
+	if text := later.Text(); !strings.Contains(text, "tcp/104") || !strings.Contains(text, retired) || !later.Supersedes(first) {
+		t.Errorf("it supersedes the first record (%t), and says:\n%s", later.Supersedes(first), text)
 	}
 }

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -90,7 +91,7 @@ func (a *Account) Text() string {
 	line("\nReceipts\n")
 	line("Each device signed that it holds the order on its disk. A gateway answers for its phones.\n")
 	line("SITE\tDEVICE\tCUT IT OFF BY\tLAST ACCEPTED A PACKET FROM IT")
-	for _, r := range a.Receipts {
+	for _, r := range slices.Concat(a.Receipts, a.Former) {
 		line("%s\t%s\t%s\t%s", r.Site, r.Device, when(r.Barred), a.lastPacket(r))
 	}
 	if a.listOthers(line); a.Reach != nil {
