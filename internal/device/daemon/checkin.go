@@ -14,7 +14,7 @@ import (
 const checkInByte, checkedInByte = 65, 66
 
 // A daemon checks in with its gateway once a day, and soon after it starts. While that goes unanswered it tries ever less often, down to retryCheckIn.
-const checkInEvery, firstCheckIn, retryCheckIn = 24 * time.Hour, 2 * time.Second, 4 * time.Hour
+const checkInEvery, firstCheckIn, retryCheckIn = sightings.CheckInEvery, 2 * time.Second, 4 * time.Hour
 
 func (d *Daemon) release() string {
 	return cmp.Or(d.cfg.Version[:min(len(d.cfg.Version), sightings.MaxRelease)], "(devel)")

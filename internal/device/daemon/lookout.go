@@ -160,7 +160,7 @@ func (l *lookout) note(release string, keys ...wire.Key) bool {
 	return true
 }
 
-// look is note for this device, those on its LAN, those that it has links to, and its phones.
+// look is note for this device, those on its LAN, those that it has links to or traffic from, and its phones.
 func (l *lookout) look() bool {
 	d, v := l.d, l.d.View()
 	if !l.note(d.release(), v.Self) {
@@ -173,6 +173,11 @@ func (l *lookout) look() bool {
 	for _, phone := range ownPhones(v) {
 		if d.tunnel.Sessions().Connected(phone.Key) {
 			present = append(present, phone.Key)
+		}
+	}
+	for key := range v.Roster.Keys() {
+		if time.Since(d.tunnel.LastAccepted(key)) <= lookEvery {
+			present = append(present, key)
 		}
 	}
 	return l.note("", present...)

@@ -22,6 +22,8 @@ const (
 	longestStep = 2 * time.Minute
 	// Cover is how far ahead a saved book allows for further sightings of the devices that are around.
 	Cover = time.Hour
+	// CheckInEvery is how often a running daemon calls its gateway.
+	CheckInEvery = 24 * time.Hour
 )
 
 // An ID is a member's address as a number. The log never gives an address twice.
@@ -39,8 +41,8 @@ type Row struct {
 	ID ID
 	// Seen is in Unix seconds by the vouchers' date, or 0 for never.
 	Seen int64
-	// Silence is how many seconds the gateway has run since then, or else since it began to expect the device.
-	// So time for which the gateway was off is never held against a device.
+	// Silence is how many seconds the gateway has looked without a break since then, or else since it began to expect the device.
+	// A break starts it again, since the device may have been used meanwhile.
 	Silence uint32
 	Release string
 	// LostUntil, unless it is 0, is the date up to which a crash or a restore may have lost later sightings.
@@ -73,6 +75,7 @@ func Open(saved []byte, running time.Duration) *Book {
 	b := &Book{rows: map[ID]*Row{}, counted: running}
 	if s, err := wire.DecodeStored[stored]("sightings", saved, version); err == nil && s.Sum == wire.Digest("sightings/1", s.Rows) {
 		for i := range s.Rows {
+			s.Rows[i].Silence = 0
 			b.rows[s.Rows[i].ID] = &s.Rows[i]
 		}
 	}
@@ -82,7 +85,7 @@ func Open(saved []byte, running time.Duration) *Book {
 // Restored notes that the saved book was a copy, which may lack any sighting up to now.
 func (b *Book) Restored() {
 	for _, row := range b.rows {
-		row.Silence, row.LostUntil, b.due = 0, math.MaxInt64, true
+		row.LostUntil, b.due = math.MaxInt64, true
 	}
 }
 
@@ -95,7 +98,7 @@ func (b *Book) Checkpoint() []byte {
 	b.covered, b.due = map[ID]int64{}, false
 	for i := range rows {
 		if row := &rows[i]; row.Seen > b.date-cover {
-			row.Silence, row.LostUntil = 0, max(row.LostUntil, b.date+cover)
+			row.LostUntil = max(row.LostUntil, b.date+cover)
 			b.covered[row.ID] = b.date + cover
 		}
 	}
@@ -123,7 +126,10 @@ func (b *Book) Advance(running time.Duration, date time.Time) {
 	if elapsed := (running - b.counted).Truncate(time.Second); elapsed > 0 {
 		b.counted += elapsed
 		for _, row := range b.rows {
-			row.Silence += uint32(min(elapsed, longestStep).Seconds())
+			row.Silence += uint32(elapsed.Seconds())
+			if elapsed > longestStep {
+				row.Silence = 0
+			}
 		}
 	}
 }

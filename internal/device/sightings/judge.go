@@ -54,7 +54,7 @@ type Verdict struct {
 	// Seen is the latest sighting by any gateway that answered, or zero.
 	Seen    time.Time
 	Release string
-	// OrLater means that a gateway may have lost a later sighting.
+	// OrLater means that a gateway may have lost or missed a later sighting.
 	OrLater bool
 	// Unseen is the least time for which the device has not been seen. It means nothing unless Known.
 	Unseen time.Duration
@@ -100,9 +100,21 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 		if i < 0 || !member {
 			return false
 		}
-		v.Unseen = min(v.Unseen, time.Duration(witnesses[i].Silence)*time.Second)
-		// Another site's voucher hears only check-ins, and the fourth release sends none.
-		return m.Phone() || gateway.Networks[0] == m.Networks[0] || v.Release != ""
+		v.watchedFor(time.Duration(witnesses[i].Silence) * time.Second)
+		if m.Phone() || gateway.Networks[0] == m.Networks[0] {
+			return true
+		}
+		// Another site's voucher may hear only check-ins, and the fourth release sends none.
+		v.watchedFor(max(0, v.Unseen-CheckInEvery))
+		return v.Release != ""
 	})
 	return v
+}
+
+// watchedFor bounds Unseen by how long any use of the device would have been noticed.
+func (v *Verdict) watchedFor(length time.Duration) {
+	if !v.Seen.IsZero() && length+longestStep < v.Unseen {
+		v.OrLater = true
+	}
+	v.Unseen = min(v.Unseen, length)
 }

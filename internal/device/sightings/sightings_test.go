@@ -46,8 +46,7 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 	rows := map[wire.Key][]Row{}
 	for key, b := range books {
 		b.Follow(duties(), key)
-		watch(b, 5*day-longestStep)
-		b.Advance(20*day, start.Add(100*day)) // asleep
+		watch(b, 5*day)
 		rows[key] = b.after(0)
 	}
 	check := func(wants map[string]time.Duration) {
@@ -63,8 +62,8 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 		}
 	}
 	check(map[string]time.Duration{
-		"clinic-1-device-1": 70 * day, "clinic-1-device-2": 2 * day, "clinic-1-device-3": 70 * day, "spare": 5 * day,
-		"clinic-3-device-1": 70 * day, "phone": 70 * day, "old-vendor": 0,
+		"clinic-1-device-1": 5 * day, "clinic-1-device-2": 2 * day, "clinic-1-device-3": 5 * day, "spare": 5 * day,
+		"clinic-3-device-1": 5 * day, "phone": 5 * day, "old-vendor": 0,
 	})
 	delete(rows, org.Key("clinic-3-gateway"))
 	delete(rows, org.Key("clinic-2-device-1"))
@@ -109,10 +108,30 @@ func TestNoCrashOrRestoreMakesADeviceLookUnseen(t *testing.T) {
 				t.Errorf("a device that may have been seen: %+v", v)
 			}
 		}
-		if v := crashed[forgotten]; v.OrLater || v.Unseen < 70*day {
-			t.Errorf("a crash hides a forgotten device: %+v", v)
+		if v := crashed[forgotten]; v.OrLater || v.Unseen != time.Minute {
+			t.Errorf("a forgotten device is not counted from the restart: %+v", v)
 		}
 	}
+}
+
+func TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: append(chaintest.Clinics(1, 2), chaintest.Device{Name: "far", Networks: []string{"annex"}})})
+	duties, gateway, b := DutiesIn(&view.View{Roster: org.Head.Roster}), org.Key("clinic-1-gateway"), Open(nil, 0)
+	for m := range org.Head.Roster.Members() {
+		b.Saw(m, start, "0.5")
+	}
+	check := func(name string, at, want time.Duration) {
+		t.Helper()
+		b.Advance(at, start.Add(at))
+		if v := duties.Judge(map[wire.Key][]Row{gateway: b.after(0)}, start.Add(at))[org.Key(name)]; v.Unseen != want || !v.OrLater {
+			t.Errorf("%s after %v: %+v", name, at, v)
+		}
+	}
+	watch(b, day/2)
+	check("far", day/2, 0) // its next check-in is not due
+	watch(b, 3*day)
+	check("far", 3*day, 2*day)
+	check("clinic-1-device-1", 4*day, 0) // the gateway slept
 }
 
 func TestAPageAnswersOneRequestAndADamagedBookIsEmpty(t *testing.T) {
