@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/removal"
@@ -23,6 +24,8 @@ type Removal struct {
 	// Reason and Proposed are the proposer's word, in the change that the signers approved.
 	Reason   string    `json:"reason,omitempty"`
 	Proposed time.Time `json:"proposed,omitzero"`
+	// Delegate is set if that one decided it, so that the Signers are the admins' agents.
+	Delegate string `json:"delegate,omitempty"`
 	// Signers holds the signatures that count, earliest first. Once the order is complete, they are those that completed it.
 	Signers []Signature `json:"signers"`
 	// SignersUnknown means that this device heard of the removal only from the log, and so does not know its Signers.
@@ -126,6 +129,9 @@ func Logged(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *rost
 // ByVoters is Logged, but with the entry's voters for the signers if those are not known.
 func ByVoters(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *roster.Roster, key wire.Key, d Decision) Removal {
 	a := Removal{Device: r.Label(key), Key: key, Reason: c.ShownReason(), Proposed: Instant(c.Made)}
+	if c.Warrant != nil {
+		a.Delegate = c.Warrant.Name
+	}
 	var voters []wire.Key
 	for _, v := range votes {
 		voters = append(voters, v.Admin)
@@ -141,6 +147,9 @@ func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire
 	}
 	if s, ok := removal.StatedReason(chain.SignaturesIn(d.Certificate)); ok {
 		r.Reason = cmp.Or(r.Reason, s.Reason.Text)
+		if lists.Every(chain.SignaturesIn(d.Certificate), chain.Signature.Delegated) { // an admin's own change may log it
+			r.Delegate = cmp.Or(r.Delegate, removal.DelegateIn(s.Reason.Text))
+		}
 	}
 	var withdrew, rejected, late []wire.Key
 	for _, w := range d.Withdrawals {

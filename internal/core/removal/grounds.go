@@ -32,6 +32,19 @@ func DelegatedReason(delegate, own string) string {
 	return strings.TrimSuffix(delegatePrefix+delegate+"; "+own, "; ")
 }
 
+// DelegateIn returns the delegate that a DelegatedReason names, or nothing for any other reason.
+func DelegateIn(reason string) string {
+	rest, delegated := strings.CutPrefix(reason, delegatePrefix)
+	if !delegated {
+		return ""
+	}
+	name, _, _ := strings.Cut(rest, "; ")
+	if roster.CheckName(name) != nil {
+		return ""
+	}
+	return name
+}
+
 // ReasonFor returns the reason that an admin signs with the order for a change. No proposer can have it pass for a delegate's.
 func ReasonFor(c *roster.Change) string {
 	switch {

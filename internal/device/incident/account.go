@@ -118,6 +118,8 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	}
 	if e.Version >= 6 {
 		a.readFormerReceipts(r, trace, e.Receipts)
+	} else {
+		a.Delegate = ""
 	}
 	return a, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/visits"
 )
 
@@ -63,5 +64,23 @@ func TestARecordAccountsForDevicesThatAreRemovedBeforeAndAfter(t *testing.T) {
 	later := record()
 	if text := later.Text(); !strings.Contains(text, "tcp/104") || !strings.Contains(text, retired) || !later.Supersedes(first) {
 		t.Errorf("it supersedes the first record (%t), and says:\n%s", later.Supersedes(first), text)
+	}
+}
+
+func TestARecordNamesTheDelegateThatDecided(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	grant := roster.Delegation{Key: org.Key("night-desk"), Name: "night-desk", Tags: []string{"staff"}, Networks: []string{"clinic-1"}, Uses: 1, Expires: 1 << 33}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key(stolen), Tag: grant.Tags}}}))
+	org.Append(org.Change(roster.Change{Delegate: &grant}))
+	c := org.Remove(stolen)
+	c.Warrant = &roster.Warrant{Key: grant.Key, Name: grant.Name, Delegation: org.Head.Roster.Delegations()[0].ID}
+	c.Warrant.Sig, _ = org.Signer(grant.Name).Sign(c.WarrantMessage())
+	org.Append(c)
+	a, _, err := examine(t, org, gather(t, org, org.Ledger()), gatherer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(a.Text(), "by the delegate night-desk") {
+		t.Error(a.Text())
 	}
 }

@@ -71,6 +71,9 @@ func (a *Account) Text() string {
 	a.listSuspensions(line)
 
 	line("\nDecision\n")
+	if a.Delegate != "" {
+		line("asked for\tby the delegate %s, for whom the admins' agents sign without asking them", a.Delegate)
+	}
 	line("reason\t%s", quoted(a.Reason))
 	line("proposed\t%s", when(a.Proposed))
 	if a.Entry == 0 {

@@ -13,6 +13,8 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/device/api"
@@ -149,6 +151,10 @@ func (a *app) digestCommand() *cobra.Command {
 			if !whole {
 				a.notef("WARNING: this device holds only part of those days. Run this at a voucher.")
 			}
+			l, err := peekLedger(ctx, svc)
+			if err != nil {
+				return err
+			}
 			for _, e := range entries {
 				for _, c := range lists.Filter(e.Changes, func(c api.Change) bool { return c.Delegated != nil }) {
 					for _, line := range c.Text {
@@ -156,12 +162,28 @@ func (a *app) digestCommand() *cobra.Command {
 					}
 				}
 			}
+			unlogged := unloggedRemovals(l)
+			for _, c := range unlogged {
+				a.printf("in force, and not logged yet  %s", c.Text[0])
+			}
+			entries = append(entries, api.Entry{Changes: unlogged})
 			a.printf("In %s: %s.", count(int(days), "day"), cmp.Or(api.Digest(entries), "no delegate changed anything"))
 			return nil
 		}),
 	}
 	cmd.Flags().Uint16Var(&days, "days", 7, "go back `N` days")
 	return cmd
+}
+
+// unloggedRemovals returns a change for each device that a delegate has cut off ahead of the log.
+func unloggedRemovals(l *chain.Ledger) (changes []api.Change) {
+	for _, key := range l.Unlogged() {
+		if delegate := removal.DelegateIn(l.Reason(key)); delegate != "" {
+			text := fmt.Sprintf("remove %s (key %s), for %s", l.Roster().Label(key), key.Short(), delegate)
+			changes = append(changes, api.Change{Text: []string{text}, Delegated: &api.Delegated{Delegate: delegate, Removed: 1}})
+		}
+	}
+	return changes
 }
 
 // logSince returns the entries that were signed or accepted after a time, and whether the device holds them all.
