@@ -124,6 +124,7 @@ func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outco
 	}
 	r.turn.Lock()
 	defer r.turn.Unlock()
+	r.daemon.fetchWaiting(ctx) // a light device lacks the signatures that these may complete
 	return ImportOrders(ctx, r.daemon, lines)
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"qmesh/internal/base/clock"
+	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/device/api"
 )
@@ -33,4 +35,19 @@ func TestNoGuestUsesUpADevicesReports(t *testing.T) {
 	report(porter, 5, reports.ErrQuota)
 	_, err := d.Report(t.Context(), api.ReportQuery{Device: "clinic-1-device-2"})
 	m.must(err)
+}
+
+func TestAGuestsTextIsCountedWithTheSignaturesThatWait(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	gateway := m.up("clinic-1-gateway")
+	laptop := m.up("clinic-1-device-1", gateway)
+	guests := reception{daemon: laptop.Daemon, limiter: rate.NewLimiter(rate.Inf, 0)}
+	var same replica.Fingerprint
+	laptop.step(func(r *replica.Replica, _ clock.Time) { same = r.Fingerprint() })
+	m.whileLight(laptop, gateway, replica.Frame(replica.KindDigest, same[:]))
+	_, _ = guests.ImportOrders(t.Context(), []string{"mistyped"}) // it is refused only once the ledger has been read
+	if !laptop.attended() {
+		t.Error("it read the ledger before it had fetched what waits")
+	}
 }
