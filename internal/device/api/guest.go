@@ -90,6 +90,14 @@ type guestConn struct {
 
 func (c guestConn) LocalAddr() net.Addr { return guestAddr{c.Conn.LocalAddr(), c.user} }
 
+// Write gives up on a guest who does not read, and who would otherwise keep one of the few places.
+func (c guestConn) Write(data []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(guestPatience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
 func (l guestListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -75,5 +76,30 @@ func TestADaemonWithNoSocketIsNotTakenForStopped(t *testing.T) {
 	defer ServeGuests(l, callers{}).Close()
 	if _, err := Dial(dir); !errors.Is(err, ErrNoSocket) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func (callers) Notice(context.Context, WhyQuery) (NoticeFor, error) {
+	return NoticeFor{}, errors.New(strings.Repeat("long ", 1<<18))
+}
+
+func TestGuestsWhoDoNotReadLoseTheirPlaces(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := ListenForGuests(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ServeGuests(l, callers{}).Close()
+	for range maxGuests {
+		conn, err := dialAsGuest(t.Context(), dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprint(conn, "POST /v1/notice HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}")
+	}
+	if _, err := Visit(dir).Report(t.Context(), ReportQuery{}); err != nil {
+		t.Error(err)
 	}
 }
