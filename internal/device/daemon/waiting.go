@@ -29,6 +29,8 @@ const (
 	logShare, logLag = 1000, time.Minute
 	// With more than longQueue changes waiting, one more is no news, and such a survey always waits logLag.
 	longQueue = 4
+	// agentPatience is how long the agents have to cut a device off for a delegate, before the admins are told.
+	agentPatience = 30 * time.Second
 )
 
 // attention follows what needs an admin.
@@ -83,12 +85,14 @@ func (d *Daemon) attend() {
 	for wait.For(ctx, gatherFor) == nil {
 		var matters []notify.Matter
 		var again <-chan time.Time
+		patience := agentPatience
 		d.step(onOneThread(func(r *replica.Replica, now clock.Time) {
 			if due := last.due(len(d.attention.notifiers) > 0 || d.events.watched()); !last.refresh(r, now, due) {
 				again = time.After(due - now.Boot)
 			}
 			matters = waitingMatters(r.Ledger(), last.items, r.OpenReports())
 			since = d.announceNew(matters, since, now.Wall)
+			matters, patience = notify.Overdue(matters, now.Wall)
 		}))
 		for _, n := range d.attention.notifiers {
 			n.Update(matters)
@@ -96,6 +100,7 @@ func (d *Daemon) attend() {
 		select {
 		case <-d.attention.stirred:
 		case <-again:
+		case <-time.After(patience):
 		case <-d.done:
 			return
 		}
@@ -147,7 +152,7 @@ func (d *Daemon) announceNew(matters []notify.Matter, since map[string]time.Time
 			began = now
 		}
 		m.Event.Time, next[m.Name] = began, began
-		if !known && m.Event.Kind == view.Waiting {
+		if !known && m.Event.Kind == view.Waiting && m.Patience == 0 {
 			d.report(m.Event)
 		}
 	}
@@ -168,13 +173,16 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		keys := item.CutsOff(l)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {
-		case item.Stage == signer.Saved, item.NeedsNoAdmin(l):
+		case item.Stage == signer.Saved, item.NeedsNoAdmin(l) && len(keys) == 0:
 		case item.Order != nil && !item.Order.Complete && lists.Every(item.Change().Remove, l.Barred): // the survey is older than the order, and comes again
 		case len(keys) == 0:
 			rest = append(rest, m)
 		default: // a theft is news, though a planned change that waits would remove the device too
 			m.Name, m.Urgent = "cut-off/"+item.ID, true // what is left to do once the order is complete is another matter
 			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
+			if item.NeedsNoAdmin(l) {
+				m.Patience = agentPatience
+			}
 			removals = append(removals, m)
 			for _, key := range keys {
 				if _, reported := proposed[key]; reported {

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/notify"
 )
 
 func TestATheftIsAMatterThoughAPlannedChangeRemovesTheDevice(t *testing.T) {
@@ -63,5 +66,22 @@ func TestARemovalThatIsKnownWithoutItsOrderNamesNoSigners(t *testing.T) {
 	item := signer.Item{Order: &signer.OrderCount{Needs: 3, Signed: []string{"admin1"}, Complete: true, Decides: true}}
 	if got := describeWaiting(item); !strings.Contains(got, "in force") || strings.Contains(got, "by the order of") {
 		t.Error(got)
+	}
+}
+
+func TestARemovalThatTheAgentsDoNotFinishIsPosted(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	order, err := chain.Statement{
+		Keys: []wire.Key{org.Key("clinic-1-device-1")}, Under: removal.Installed(0, org.Head.Mandate().Authority),
+		Time: removal.ApprovalTime(0), Reason: removal.DelegatedReason("helpdesk", ""),
+	}.Sign(org.Scope, org.Admins[0])
+	l := org.Ledger()
+	if _, refusal := l.Add(chain.Bundle{Orders: []chain.Order{order}}); err != nil || refusal != nil {
+		t.Fatal(err, refusal)
+	}
+	matters := waitingMatters(l, signer.Survey(l).Waiting, nil)
+	early, wait := notify.Overdue(matters, time.Time{})
+	if late, _ := notify.Overdue(matters, time.Time{}.Add(agentPatience)); len(early) > 0 || wait != agentPatience || len(late) != 1 || !late[0].Urgent {
+		t.Errorf("it posts %v at once, and %v after %v", early, late, wait)
 	}
 }

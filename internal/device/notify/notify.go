@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
 	"qmesh/internal/core/view"
 )
 
@@ -38,6 +39,21 @@ type Matter struct {
 	Urgent bool
 	// Once is set if it is not worth repeating, as when another matter carries it on.
 	Once bool
+	// Patience is how long it has to settle by itself from the event's time: see Overdue.
+	Patience time.Duration
+}
+
+// Overdue returns the matters whose Patience has run out, and how long it is until the next one's does.
+func Overdue(matters []Matter, now time.Time) (overdue []Matter, next time.Duration) {
+	next = pace.Never
+	for _, m := range matters {
+		if left := m.Patience - now.Sub(m.Event.Time).Abs(); left > 0 {
+			next = min(next, left)
+		} else {
+			overdue = append(overdue, m)
+		}
+	}
+	return overdue, next
 }
 
 type pending struct {
