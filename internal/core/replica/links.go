@@ -101,7 +101,7 @@ func (r *Replica) review(links ...*link) {
 			admitted = append(admitted, l)
 		}
 		if syncs && !l.member || known && !l.admitted {
-			gained = append(gained, l)
+			gained, r.stepAt = append(gained, l), r.now.Boot
 		}
 		l.member, l.admitted = syncs, known
 	}
@@ -114,7 +114,6 @@ func (r *Replica) review(links ...*link) {
 	}
 	for _, l := range admitted {
 		r.v.linkUp(r.now, l.peer)
-		r.stepAt = r.now.Boot
 	}
 }
 

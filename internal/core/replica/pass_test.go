@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
@@ -94,5 +95,29 @@ func TestTheFastPathWorksOnlyForMembers(t *testing.T) {
 	}
 	if _, closed := fastPath.Receive(g.time(), m.org.Key(laptop(1, 1)), order, replica.Hot); !closed {
 		t.Error("it did not obey an order from a member")
+	}
+}
+
+func TestAComputerWithAPassHearsAndDismissesReports(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	g, desk := m.start(gateway(1)), m.empty("desk")
+	earlier := g.mustReport(laptop(1, 1))
+	m.link(g, desk)
+	pass, err := replica.SignPass(m.org.Scope, m.org.Admins[0], desk.key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	desk.Present(desk.time(), pass)
+	desk.drain()
+	m.await("the earlier report", 10*time.Second, every(holding(1), desk))
+	g.mustReport(laptop(1, 2))
+	m.await("a new report", time.Second, every(holding(2), desk))
+	if err := desk.Reports(desk.time(), func(b *reports.Book) error { return b.Receive(desk.key, m.dismissal("admin1", earlier)) }); err != nil {
+		t.Fatal(err)
+	}
+	desk.drain()
+	m.await("the dismissal", time.Second, every(holding(1), g, desk))
+	if err := g.Receive(g.time(), desk.key, replica.VoucherMessage{Ahead: true}.Frame()); !errors.Is(err, wire.ErrStranger) {
+		t.Errorf("another of the vouchers' messages gave %v", err)
 	}
 }

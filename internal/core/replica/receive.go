@@ -75,7 +75,7 @@ func (k Kind) fromStranger(pass bool) bool {
 	switch k {
 	case KindDigest, KindSummary, KindPush, KindAnswer, KindSlice, KindPass, KindInterest:
 		return true
-	case KindUrgent, KindPull, KindWithdrawals:
+	case KindUrgent, KindPull, KindWithdrawals, KindVoucher:
 		return pass
 	default:
 		return false

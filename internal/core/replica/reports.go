@@ -18,7 +18,15 @@ const reportPrefix, reportLengthPrefix = "report/", "report-length/"
 // reportHost is the replica as its book of reports sees it.
 type reportHost struct{ r *Replica }
 
-func (h reportHost) Links() []wire.Key { return h.r.members() }
+// Links also lists the admins' computers that have a pass, since admins answer reports there.
+func (h reportHost) Links() (peers []wire.Key) {
+	for _, l := range h.r.links {
+		if l.admitted || l.member {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
 
 func (h reportHost) Send(to wire.Key, m reports.Message) {
 	h.r.send(to, VoucherMessage{Reports: &m}.Frame())

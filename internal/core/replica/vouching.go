@@ -130,6 +130,10 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		return err
 	}
 	switch {
+	case m.Reports != nil && v.book != nil:
+		return v.book.Receive(from, *m.Reports)
+	case !v.r.known(from):
+		return fmt.Errorf("%w: a pass opens only the log and the reports", wire.ErrStranger)
 	case m.Seal != nil:
 		return v.receiveReport(from, m.Seal)
 	case m.Ahead:
@@ -143,8 +147,6 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		v.ring.Receive(from, *m.Secret)
 	case m.Receipt != nil:
 		return v.receipts.Receive(now.Boot, from, *m.Receipt)
-	case m.Reports != nil:
-		return v.book.Receive(from, *m.Reports)
 	case m.Request != nil:
 		return v.board.Receive(now.Boot, from, *m.Request)
 	default:

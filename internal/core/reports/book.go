@@ -110,7 +110,7 @@ func (f Facts) keepsOpen(e *Entry) bool { return e.Dismissal == nil && f.current
 
 // A Host is the device that keeps a Book.
 type Host interface {
-	// Links lists the members that this device has links to.
+	// Links lists the peers that this device has links to, and that may read reports.
 	Links() []wire.Key
 	Send(to wire.Key, m Message)
 	// Store writes an entry, or with nil deletes it.
