@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -70,5 +71,15 @@ func TestAQuorumGetsAChangeThatIsBeingLeftOut(t *testing.T) {
 func TestACorrectionOutlastsALateChangeThatItFollows(t *testing.T) {
 	if !correctionHolds(t, func(w *world, _ string) { w.propose(1, w.mesh, w.add("later")) }) {
 		t.Error("the late edit has beaten its correction")
+	}
+}
+
+func TestWhoCancelsAChangeIsNotItsSigner(t *testing.T) {
+	w := inFormat(t, 3)
+	grant := w.propose(1, w.mesh, w.tag(laptop, "records"))
+	w.approve(w.mesh, grant, 2)
+	w.cancelAsBefore(5, grant, w.add("later"))
+	if item := w.item(grant); !slices.Equal(item.Signed, []string{"admin1", "admin2"}) {
+		t.Errorf("it is signed by %v: %v", item.Signed, item.Notes)
 	}
 }

@@ -10,13 +10,26 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer/safety"
 )
+
+// notCancelling leaves out those of a change's entries that hold it only to cancel it, if it has others. Their voters are against it.
+func notCancelling(holders []*chain.Node, id wire.Hash) []*chain.Node {
+	others := lists.Filter(holders, func(n *chain.Node) bool {
+		return !slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.Cancels == id })
+	})
+	if len(others) == 0 {
+		return holders
+	}
+	return others
+}
 
 // explain fills in an item's stage, who has signed, what happened and what to do.
 func (b *board) explain(item *Item, holders []*chain.Node) {
 	a := b.Head.Roster.Authority()
 	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, approving(item.ID)
+	holders = notCancelling(holders, item.id)
 	var signers []wire.Key
 	for _, n := range holders {
 		signers = append(signers, lists.Without(b.VotersFor(n, item.id), signers)...)
