@@ -159,7 +159,7 @@ func (p *previewer) network(name string) {
 			unreachable = append(unreachable, m.Name)
 		}
 	}
-	if was.Open() && members > 0 {
+	if _, free := now.Covers(roster.Rule{}); was.Open() && members > 0 && !free {
 		p.say("WARNING: %s has no rules now, so its %d members reach each other freely. This blocks all other traffic between them, ping included", name, members)
 	}
 	if unreachable != nil {

@@ -99,7 +99,8 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
 			exception = exceptions[i]
 		}
-		card := t.waiting(item, conflicts[item.Hash()], exception)
+		moves := signer.MovesTogether(s.Saved(), []signer.Item{item}, sit.Waiting)
+		card := t.waiting(item, conflicts[item.Hash()], exception, moves)
 		t.Owes = t.Owes || item.Settled() && t.owes(item)
 		if inTheWay[item.ID] {
 			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
@@ -294,7 +295,8 @@ func (t *Table) closer(c roster.Change, counted int) (status []string) {
 }
 
 // waiting lays out an item. The exception is empty unless "approve --all" would leave it out.
-func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception signer.Exception) Card {
+// Moves warns of what it does only together with the others that wait.
+func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception signer.Exception, moves []string) Card {
 	c := item.Change()
 	card := t.describe(item, c)
 	signers := item.Signed
@@ -324,7 +326,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 		card.Status = append(card.Status, o.Explain(item.Needs, "approve it", "reject it", "sign this one into the log")...)
 	}
 	if !card.Removed {
-		t.foretell(&card, c, t.session.Suspensions([]signer.Item{item})...)
+		t.foretell(&card, c, append(moves, t.session.Suspensions([]signer.Item{item})...)...)
 	}
 	for _, conflict := range conflicts {
 		card.Warnings = append(card.Warnings, "This clashes with another change: "+plain(conflict.Text))

@@ -78,6 +78,8 @@ func plain(line string) string {
 			how = "by ping"
 		case part[4] != "":
 			how += " port " + part[4]
+		case part[3] == "tcp", part[3] == "udp":
+			how += ", on every port"
 		}
 		return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how)
 	})
@@ -85,6 +87,7 @@ func plain(line string) string {
 
 func whom(selector string) string {
 	subject, traits := "devices", ""
+	var except []string
 	for part := range strings.SplitSeq(selector, ",") {
 		switch kind, name, _ := strings.Cut(part, ":"); kind {
 		case "any":
@@ -93,11 +96,16 @@ func whom(selector string) string {
 			subject = name
 		case "network":
 			traits += " of " + strings.Replace(name, "*", "every clinic", 1)
+		case "except":
+			except = append(except, name)
 		case "tag":
 			traits += " tagged " + name
 		default:
 			traits += " with addresses in " + part
 		}
+	}
+	if except != nil {
+		traits = strings.Replace(traits, "every clinic", "every clinic (except "+strings.Join(except, " and ")+")", 1)
 	}
 	return subject + traits
 }

@@ -1,0 +1,51 @@
+package wallet
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+)
+
+func TestEachFormOfRuleIsSpeltOut(t *testing.T) {
+	for rule, want := range map[string]string{
+		"network:*,except:vendors -> tag:records tcp/443": "from devices of every clinic (except vendors) to devices tagged records, over TCP port 443",
+		"network:*,except:a,except:b,tag:it -> any udp":   "from devices of every clinic (except a and b) tagged it to all its devices, over UDP, on every port",
+		"device:pc -> 192.168.1.0/24 icmp":                "from pc to devices with addresses in 192.168.1.0/24, by ping",
+	} {
+		if got := plain(rule); got != want {
+			t.Errorf("%s reads %q", rule, got)
+		}
+	}
+}
+
+func (o *office) ruling(name string, rules ...roster.Rule) roster.Change {
+	network, _ := o.org.Head.Roster.Network(name)
+	return roster.Change{Networks: []roster.NetworkEdit{network.Edit(rules, true)}}
+}
+
+func TestARuleThatAllowsEverythingBlocksNothing(t *testing.T) {
+	o := newOffice(t)
+	if card := o.card(1, o.propose(0, o.ruling("clinic-1", roster.Rule{}))); card.Warnings != nil {
+		t.Error(card.Warnings)
+	}
+}
+
+func TestACardWarnsOfAMoveByTwoChanges(t *testing.T) {
+	o, lan := newOffice(t), []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
+	scanner := roster.Rule{From: roster.Selector{Network: "clinic-1"}, To: roster.Selector{Subnet: netip.MustParsePrefix("192.168.1.9/32")}}
+	for _, site := range []string{"north", "south"} {
+		o.org.Append(o.org.Add(chaintest.Device{Name: site, Networks: []string{site}}))
+		o.org.Append(o.org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: o.org.Key(site), AddRoutes: lan}}}))
+		o.org.Append(o.org.Change(o.ruling(site, roster.Rule{})))
+	}
+	o.org.Append(o.org.Change(o.ruling("north", roster.Rule{}, scanner)))
+	o.ledger = o.org.Ledger()
+	o.propose(0, o.ruling("north", roster.Rule{}))
+	card := o.card(1, o.propose(0, o.ruling("south", roster.Rule{}, scanner)))
+	if !strings.Contains(strings.Join(card.Warnings, " "), "together with the other changes") {
+		t.Error(card.Warnings)
+	}
+}
