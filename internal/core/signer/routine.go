@@ -119,6 +119,14 @@ func (s *Session) proposedSinceRejection(item Item) bool {
 	})
 }
 
+// StillOpposes reports whether a removal has a signature that the owner has rejected, so that later ones only join that.
+func (s *Session) StillOpposes(item Item) bool {
+	return slices.ContainsFunc(item.CutsOff(s.Ledger), func(key wire.Key) bool {
+		removal, _ := s.Ledger.Removal(key)
+		return slices.ContainsFunc(removal.Signers, func(signer wire.Key) bool { return s.Opposes(s.rules.Self, signer, key) })
+	})
+}
+
 // clash says what harm an item would do beside those ahead of it, that its proposer may not have been able to see.
 func (s *Session) clash(item Item, ahead []Item, conflicts []Conflict) error {
 	if i := slices.IndexFunc(conflicts, func(c Conflict) bool { return c.Restores }); i >= 0 {

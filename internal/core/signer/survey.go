@@ -32,6 +32,8 @@ type Situation struct {
 	// Notes concern the log as a whole.
 	Notes   []string `json:"notes"`
 	Waiting []Item   `json:"changes"`
+	// Asides holds those of the Notes that bear on nothing that waits.
+	Asides []string `json:"-"`
 	// Abandoned holds what does not wait and can still be named, such as what its signers have all withdrawn.
 	Abandoned []Item `json:"-"`
 }
@@ -141,6 +143,9 @@ func newItemIn(judges *roster.Authority, r *roster.Roster, reseat bool, change *
 			for _, admin := range lists.Without(a.Incoming, r.Authority().Incoming) {
 				item.Details = append(item.Details, admin.Name+" takes office with the entry after that, so that the quorum need not rise")
 			}
+			if len(a.Incoming) > len(r.Authority().Incoming) {
+				item.Details = append(item.Details, fmt.Sprintf("there are then %d admins", len(a.Admins)+len(a.Incoming)))
+			}
 		}
 	}
 	if reseat {
@@ -236,8 +241,9 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}
-	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
-	sit.Notes = slices.Concat(sit.Notes, b.leftovers(sit), b.offerClosing(sit.Waiting))
+	late, closing := b.lateWithdrawals(), b.offerClosing(sit.Waiting)
+	sit.Abandoned, sit.Asides = b.unlisted(index), slices.Concat(late, closing)
+	sit.Notes = slices.Concat(late, b.leftovers(sit), closing)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}

@@ -20,6 +20,8 @@ import (
 // A state is all that the page shows. The page keeps nothing from one to the next.
 type state struct {
 	Warnings []string `json:"warnings"`
+	// Asides go under the cards, folded.
+	Asides []string `json:"asides,omitempty"`
 	// Alone is set while the desk is cut off, and says so.
 	Alone string       `json:"alone,omitempty"`
 	Cards []card       `json:"cards"`
@@ -190,7 +192,7 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	if m.table.Owes {
 		s.Owed = &wallet.Tap{Votes: true, Read: m.snapshot}
 	}
-	s.Warnings = slices.Clone(m.table.Notes)
+	s.Warnings, s.Asides = slices.Clone(m.table.Notes), m.table.Asides
 	return s, m.ledger.Clone(), nil
 }
 
@@ -209,6 +211,9 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 	if key.UnmarshalText([]byte(r.FormValue("remove"))) == nil {
 		reason := r.FormValue("reason")
 		if i := find(key); i >= 0 && (reason == "" || cards[i].ID != "" || cards[i].Removed) { // a proposal has its reason
+			if reason != "" && !cards[i].Removed && !slices.Contains(cards[i].Reasons, reason) {
+				cards[i].Status = append(slices.Clip(cards[i].Status), "This removal was proposed already, so the reason that you typed is not logged.")
+			}
 			return cards[i : i+1]
 		}
 		return []wallet.Card{m.table.Removal(key, reason)}

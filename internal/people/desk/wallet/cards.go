@@ -63,8 +63,8 @@ type Table struct {
 	ledger  *chain.Ledger
 	admin   string
 	reports map[wire.Key][]Report
-	// Notes concern the whole log.
-	Notes []string
+	// Notes concern the whole log. Asides do too, but bear on nothing that waits.
+	Notes, Asides []string
 	// Cards holds what waits: removals, with the newest report first, and then the rest.
 	Cards []Card
 	// Owes means that a decided change waits for a vote of this admin's.
@@ -125,7 +125,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		return -newest[c.Device.Key]
 	}
 	slices.SortStableFunc(t.Cards, func(a, b Card) int { return place(a) - place(b) })
-	t.Notes, t.Undelivered = sit.Notes, s.Undelivered()
+	t.Notes, t.Asides, t.Undelivered = lists.Without(sit.Notes, sit.Asides), sit.Asides, s.Undelivered()
 	return t, nil
 }
 
@@ -172,6 +172,12 @@ func (t *Table) dismissing(c roster.Change) (hashes []wire.Hash) {
 }
 
 func (t *Table) foretell(card *Card, c roster.Change, more ...string) {
+	r := t.ledger.Roster()
+	for _, admin := range r.Authority().Admins {
+		if desk, ok := r.Desk(admin.Key); ok && admin.Name != t.admin && slices.Contains(c.Remove, desk.Device) {
+			card.Warnings = append(card.Warnings, "This removes the desk of "+admin.Name+", who then cannot approve anything.")
+		}
+	}
 	effects, _ := signer.Preview(t.session.Saved(), c)
 	for _, line := range slices.Concat(effects, t.session.PassedEnds(c), more) {
 		if warning, ok := strings.CutPrefix(line, "WARNING: "); ok {
@@ -313,7 +319,8 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 		card.Status = verdict(account.Now(t.ledger, card.Device.Key), false, card.Needs)
 	}
 	if item.Rejected { // the exception then tells of the rejection, which is older than any open report
-		if item.Rejected = len(dismiss) == 0 && !exception.Open; exception.Open {
+		again := exception.Open && !t.session.StillOpposes(item)
+		if item.Rejected = len(dismiss) == 0 && !again; again {
 			card.Status = append(card.Status, "It was proposed again after you said no.")
 		}
 		exception.Why = ""

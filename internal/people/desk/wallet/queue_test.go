@@ -126,3 +126,25 @@ func TestASearchFindsAnOwnersDevices(t *testing.T) {
 		t.Errorf("it finds %+v", found)
 	}
 }
+
+func TestARejectionStandsWhenAnotherAdminJoinsTheRemoval(t *testing.T) {
+	o := newOffice(t)
+	id := o.propose(1, roster.Change{Remove: []wire.Key{o.org.Key("clinic-1-device-1")}})
+	o.tap(0, o.card(0, id).Reject)
+	o.tap(2, o.card(2, id).Approve)
+	if card := o.card(0, id); !slices.Contains(card.Status, "You rejected it.") {
+		t.Error(card.Status)
+	}
+}
+
+func TestALateTakeBackIsNoWarningAboveTheCards(t *testing.T) {
+	o := newOffice(t)
+	keys := []wire.Key{o.org.Key("clinic-1-device-1")}
+	o.tap(0, o.card(0, o.propose(0, roster.Change{Remove: keys})).Reject)
+	_, err := o.ledger.Add(o.org.Removal(keys, o.org.Admins[:3]...))
+	o.must(err)
+	table, err := Lay(o.ledger, o.org.Admins[0].Public(), o.records[0], nil)
+	if o.must(err); len(table.Notes) > 0 || len(table.Asides) != 1 {
+		t.Errorf("it warns of %q, and notes %q", table.Notes, table.Asides)
+	}
+}

@@ -24,7 +24,7 @@ function cutOff({ device, cut_off: counted, uncounted }) {
 // draw makes a card. One with an unsent answer says so, and offers only to go back on it.
 function draw(card, { decide, recall }) {
   const { note, rejects, recalled } = card.unsent ?? {};
-  const [approve, reject] = note && !recalled ? (rejects ? [card.approve] : [null, card.reject]) : [card.approve, card.reject];
+  const [approve, reject] = note && !recalled ? (rejects ? [!card.answered && card.approve] : [null, card.reject]) : [card.approve, card.reject];
   const lines = card.lines && el("div.lines", list(card.lines, 12, sentence));
   const answer = (tap) => {
     const folded = !tap.rejects && !tap.votes && lines?.querySelector("details:not([open])");

@@ -93,7 +93,7 @@ async function decide(taps, names) {
 }
 
 async function showState(asked, state) {
-  const { warnings, alone, cards: waiting, found } = state;
+  const { warnings, asides, alone, cards: waiting, found } = state;
   shown = waiting ?? [];
   alert("alone", "warn", alone);
   tell(state);
@@ -103,7 +103,8 @@ async function showState(asked, state) {
   above.replaceChildren(el("div", (warnings ?? []).map((text) => el("p.warning", text)),
     gone && nothing("What the notification was about no longer waits.")));
   await drawCards();
-  below.replaceChildren(asked.has("remove") ? el("p.back", link("#", "Back to all that waits")) : el("div", !shown.some((card) => card.approve) && nothing("Nothing waits for you.")));
+  const notes = asides && Object.assign(el("details.card", el("summary", `${count(asides.length, "note")} for your IT lead`), asides.map((text) => el("p", text))), { open: Boolean(below.querySelector("details[open]")) });
+  below.replaceChildren(asked.has("remove") ? el("p.back", link("#", "Back to all that waits")) : el("div", !shown.some((card) => card.approve) && nothing("Nothing waits for you."), notes));
   search.hidden = asked.has("remove");
 
   const choose = (device) => {
