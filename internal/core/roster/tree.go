@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math/bits"
 	"reflect"
 	"slices"
@@ -43,14 +44,37 @@ func (p *Place) settingKey() []byte { return settingKey(2*p.serial + 1) }
 // A settingField is one that has a record of its own.
 type settingField struct {
 	index    int
-	key      []byte
+	number   uint64
 	optional bool
+}
+
+// From pieceFormat on, a long field is cut into records of pieceSize, so that each fits a message however many gateways are removed.
+// Their numbers are pieceStep apart.
+const pieceFormat, pieceSize, pieceStep = 5, 1 << 20, 1 << 10
+
+// file replaces the field's records. An empty value leaves none.
+func (f settingField) file(set *trie.Set, value []byte, format uint64) {
+	for number := f.number; ; number += pieceStep {
+		key, size := settingKey(number), len(value)
+		if format >= pieceFormat {
+			size = min(size, pieceSize)
+		}
+		switch _, held := set.Get(key); {
+		case size > 0:
+			set.Put(slices.Concat(key, value[:size]))
+			value = value[size:]
+		case held:
+			set.Delete(key)
+		default:
+			return
+		}
+	}
 }
 
 var settingFields = func() (all []settingField) {
 	for field := range reflect.TypeFor[settings]().Fields() {
 		if field.Name != "Places" {
-			all = append(all, settingField{field.Index[0], settingKey(2 * uint64(cborKey(field))), strings.Contains(field.Tag.Get("cbor"), ",omit")})
+			all = append(all, settingField{field.Index[0], 2 * uint64(cborKey(field)), strings.Contains(field.Tag.Get("cbor"), ",omit")})
 		}
 	}
 	return all
@@ -84,11 +108,11 @@ func (d *draft) fileSettings() {
 	for _, field := range settingFields {
 		value := is.Field(field.index)
 		switch {
-		case d.parent.Format() >= TreeFormat && reflect.DeepEqual(value.Addr().Interface(), was.Field(field.index).Addr().Interface()): // at once, where they share a slice
+		case d.parent.Format() == d.Format() && reflect.DeepEqual(value.Addr().Interface(), was.Field(field.index).Addr().Interface()): // at once, where they share a slice
 		case field.optional && omitted(value):
-			set.Delete(field.key)
+			field.file(set, nil, d.Format())
 		default:
-			set.Put(slices.Concat(field.key, wire.Encode(value.Addr().Interface())))
+			field.file(set, wire.Encode(value.Addr().Interface()), d.Format())
 		}
 	}
 }
@@ -121,12 +145,13 @@ func (d *draft) filePlaces() {
 // readSettings is the inverse of fileSettings and filePlaces.
 func readSettings(set trie.Set) (s settings, err error) {
 	number := func(c trie.Cursor) uint64 { return bits.Reverse64(binary.BigEndian.Uint64(c.Record)) }
-	var fields [][]byte
+	fields := map[uint64][]byte{}
 	var places []*Place
 	for _, c := range slices.SortedFunc(set.All(), func(a, b trie.Cursor) int { return cmp.Compare(number(a), number(b)) }) {
 		value := c.Record[settingSchema.KeySize:]
 		if number(c)%2 == 0 {
-			fields = append(fields, wire.Encode(number(c)/2), value)
+			key := number(c) % pieceStep / 2
+			fields[key] = append(fields[key], value...)
 			continue
 		}
 		p, err := wire.DecodeVouched[Place](value)
@@ -135,7 +160,11 @@ func readSettings(set trie.Set) (s settings, err error) {
 		}
 		p.serial, places = number(c)/2, append(places, &p)
 	}
-	s, err = wire.DecodeVouched[settings](append(wire.MapHead(len(fields)/2), slices.Concat(fields...)...))
+	encoded := wire.MapHead(len(fields))
+	for _, key := range slices.Sorted(maps.Keys(fields)) {
+		encoded = append(append(encoded, wire.Encode(key)...), fields[key]...)
+	}
+	s, err = wire.DecodeVouched[settings](encoded)
 	s.Places, s.Networks = places, nil
 	return s, err
 }

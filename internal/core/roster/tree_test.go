@@ -179,3 +179,34 @@ func BenchmarkTenYears(b *testing.B) {
 		}
 	}
 }
+
+func TestRemovedWideGatewaysLeaveNoPartThatIsTooLargeToFetch(t *testing.T) {
+	r := apply(t, clinic(t), roster.Change{Format: roster.LatestFormat})
+	var create roster.Change
+	var networks []string
+	for i := range 2000 {
+		networks = append(networks, fmt.Sprintf("n%062d", i))
+		create.Networks = append(create.Networks, roster.NetworkEdit{Name: networks[i]})
+	}
+	r = apply(t, r, create)
+	var release roster.Change
+	for g := range byte(5) {
+		m := member(fmt.Sprint("wide", g), networks...)
+		for i := range byte(roster.MaxRoutes) {
+			m.Routes = append(m.Routes, netip.PrefixFrom(netip.AddrFrom4([4]byte{172, 16 + g, i, 0}), 24))
+		}
+		r = apply(t, apply(t, r, roster.Change{Add: []roster.Member{m}}), roster.Change{Remove: []wire.Key{m.Key}})
+		release.Edit = append(release.Edit, roster.MemberEdit{Key: m.Key, DropRoutes: m.Routes})
+	}
+	for _, r := range []*roster.Roster{r, apply(t, r, release)} {
+		for _, part := range r.AllParts() {
+			if size := len(wire.Encode(part)); size > roster.MaxPart {
+				t.Fatalf("a part takes %d bytes", size)
+			}
+		}
+		fetched, err := assemble(r, roster.Empty())
+		if err != nil || !reflect.DeepEqual(fetched.Vacancies(), r.Vacancies()) {
+			t.Fatalf("the vacancies did not arrive: %v", err)
+		}
+	}
+}
