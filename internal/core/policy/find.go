@@ -45,6 +45,16 @@ func Keyed(r *roster.Roster, text string) (found []Candidate) {
 	if text = strings.ToLower(text); !startOfKey.MatchString(text) {
 		return nil
 	}
+	var whole wire.Key
+	if whole.UnmarshalText([]byte(text)) == nil {
+		if m, ok := r.Member(whole); ok {
+			return []Candidate{{m.Key, m.Name, m}}
+		}
+		if gone, ok := r.RemovedDevice(whole); ok {
+			return []Candidate{{Key: gone.Key, Name: gone.Name}}
+		}
+		return nil
+	}
 	for key := range r.Keys() {
 		if key.Matches(text) {
 			m, _ := r.Member(key)

@@ -33,3 +33,16 @@ func TestAWrongEndingFindsNoRemovedNamesake(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeKeyIsFoundWithoutAWalk(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(3, 70)})
+	member, removed := org.Key("clinic-1-device-1"), org.Key("clinic-1-device-2")
+	org.Append(org.Remove("clinic-1-device-2"))
+	for _, key := range []string{member.String(), removed.String()} {
+		var found []policy.Candidate
+		allocations := testing.AllocsPerRun(3, func() { found = policy.Keyed(org.Head.Roster, key) })
+		if len(found) != 1 || found[0].Key.String() != key || allocations > 50 {
+			t.Errorf("found %v with %v allocations", found, allocations)
+		}
+	}
+}

@@ -119,6 +119,12 @@ func (r *Roster) Recalling(names map[wire.Key]string) *Roster {
 // AllRemoved yields every key that a change has removed, and that is still Remembered.
 func (r *Roster) AllRemoved() iter.Seq[Removed] { return r.RemovedAs("") }
 
+// RemovedDevice is Removed, less the WireGuard keys that went with their devices.
+func (r *Roster) RemovedDevice(key wire.Key) (Removed, bool) {
+	gone, ok := r.Removed(key)
+	return gone, ok && !gone.isTunnel()
+}
+
 // RemovedAs yields those of AllRemoved whose names end in some text.
 func (r *Roster) RemovedAs(ending string) iter.Seq[Removed] {
 	return func(yield func(Removed) bool) {
