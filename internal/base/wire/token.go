@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// MaxToken bounds the length of a token.
-const MaxToken = 1 << 20
+// MaxToken bounds the length of a token. It has room for the longest list of keys that a removal may name.
+const MaxToken = 8 << 20
 
 // Token returns v as one line for people to copy: a prefix that names its kind
 // and version, a colon, and unpadded base64url with a checksum.

@@ -224,3 +224,16 @@ func TestAMixedListCompletedByAnUnknownAdminBarsOnlyItsOwnKey(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLongestOrderCanBeReadAsText(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	dark, keys := w.mesh.Clone(), []wire.Key{w.org.Key(texted)}
+	for i := 1; i < chain.MaxOrderList; i++ {
+		keys = append(keys, wire.Key{byte(i >> 16), byte(i >> 8), byte(i)})
+	}
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.order(keys, w.key(1), w.key(2))}})
+	w.must(err)
+	if barred, err := w.read(dark, w.text(w.mesh)); !barred {
+		t.Fatal(err)
+	}
+}
