@@ -56,7 +56,7 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 				return err
 			}
 			switch removal, _ := l.Removal(accused.Key); {
-			case l.Barred(accused.Key) && by != "":
+			case l.Barred(accused.Key) && (by != "" || keyFile != "" && len(said.Orders) == 1):
 				a.notef("This is one of the signatures that remove %s.", accused)
 			case partial:
 				a.notef("These are some of the signatures that remove %s. It takes %d admins' in all.", accused, l.Roster().Authority().K)
@@ -93,7 +93,8 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 		return nil, err
 	}
 	// A site that is behind may have to leave out a list that names a device with too few signatures.
-	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) && lists.Every(o.Keys, l.Barred) }
+	// And no text message holds a list of several.
+	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) && len(o.Keys) == 1 }
 	served := lists.Filter(l.Authorities(), func(a *removal.Authority) bool { return a.Has(key.Public()) }) // a site that is behind still counts the retired
 	if len(served) == 0 || slices.ContainsFunc(orders, signed) {
 		return nil, withNext(errors.New("this key is no admin's, or has signed that order already"), "ask another admin")
@@ -103,7 +104,11 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	if serial := lastNamed(orders, key.Public()); serial > 0 {
 		heard = chain.Heard{{Admin: key.Public(), Serial: serial}}
 	}
-	if slices.ContainsFunc(orders, chain.Order.Named) {
+	named := slices.ContainsFunc(orders, chain.Order.Named)
+	if slices.ContainsFunc(orders, func(o chain.Order) bool { return o.SignedBy(key.Public()) && lists.Every(o.Keys, l.Barred) }) {
+		orders = nil // the new signature adds nothing to them, so only its shortness can be wanted
+	}
+	if named {
 		spare, err := chain.Statement{Keys: []wire.Key{whom.Key}, Under: served[0], Heard: heard}.Sign(l.Scope(), key)
 		return append(orders, spare), err
 	}
