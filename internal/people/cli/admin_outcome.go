@@ -162,3 +162,14 @@ func signatures(item signer.Item) string {
 		return "order incomplete, signed by " + signed(o.Signed, o.Needs) + "; its entry is " + line
 	}
 }
+
+// whyUnpublished explains a proposal that found no place in an entry, although no rule refused it.
+func whyUnpublished(waiting []signer.Item) error {
+	for _, item := range waiting {
+		if item.NeedsOnlyVotes() && new(item.Change()).TouchesAdmins() {
+			return withNext(fmt.Errorf("nothing was signed, because change %s of the admins is approved and must be logged first", item.ID),
+				"have the admins run 'qmesh approve %s' until it is saved", item.ID)
+		}
+	}
+	return errOvertaken
+}

@@ -317,7 +317,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		if result.Held == nil && session.Waits(d.approve[0]) {
 			return nil // the owner has joined it, and the approval stands as one by "approve" would
 		}
-		result.Held = cmp.Or(result.Held, errOvertaken)
+		result.Held = cmp.Or(result.Held, whyUnpublished(session.Survey().Waiting))
 		return errUnpublished // or a later command would surprise its owner by signing it
 	})
 	if errors.Is(err, errUnpublished) {
