@@ -132,7 +132,7 @@ func (l *Ledger) certifying(key wire.Key) []Signature {
 
 // Reason returns the reason that the signers give for an unlogged removal, if any.
 func (l *Ledger) Reason(key wire.Key) string {
-	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key))} {
+	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key)), Standing(l.saidAgainst(key, nil))} {
 		if s, ok := removal.StatedReason(sigs); ok {
 			return s.Reason.Text
 		}

@@ -157,7 +157,12 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 
 // meantAgainst is against, less the signatures that are withdrawn while the key is not barred.
 func (l *Ledger) meantAgainst(key wire.Key, extra ...Signature) []Signature {
-	return slices.DeleteFunc(l.against(key, extra), func(s Signature) bool { return (l.Withdrew(s.Admin, key) || l.disqualified(s.Admin)) && !l.Barred(key) })
+	return slices.DeleteFunc(l.saidAgainst(key, extra), func(s Signature) bool { return l.disqualified(s.Admin) && !l.Barred(key) })
+}
+
+// saidAgainst is meantAgainst with convicts' signatures too.
+func (l *Ledger) saidAgainst(key wire.Key, extra []Signature) []Signature {
+	return slices.DeleteFunc(l.against(key, extra), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
 }
 
 // CompletedUnder returns the keys that are not barred, and that the signatures held would bar under other admins or another quorum.
