@@ -115,7 +115,7 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 	if !voucher && !n.leads(self, around) {
 		n.ledAt = now
 	}
-	if speaks := voucher || now-n.ledAt > n.round; speaks && !v.Syncing {
+	if speaks := voucher || self.IsStandby() || now-n.ledAt > n.round; speaks && !v.Syncing {
 		n.pulse = n.takePulse(self, around)
 		n.speak(around.Hubs)
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -128,4 +129,29 @@ func TestANetworkThatLosesItsOnlySpeakerHasNoHealth(t *testing.T) {
 	old.off = true
 	w.run(2 * promise)
 	w.want(w.gateways, old, "")
+}
+
+func TestAStandbyThatIsNoVoucherSpeaksForItsSite(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7)
+	gateway, standby, lan := w.gateways[6], w.laptops[12], []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
+	for _, c := range []roster.Change{
+		{Format: roster.LatestFormat},
+		{Edit: []roster.MemberEdit{{Key: gateway.key, AddRoutes: lan}}},
+		{Edit: []roster.MemberEdit{{Key: standby.key, AddRoutes: lan, Standby: &roster.Pairing{Gateway: gateway.key, Shared: []netip.Addr{lan[0].Addr().Next()}}}}},
+	} {
+		var problems []error
+		if w.roster, problems = w.roster.Apply(c); len(problems) > 0 {
+			t.Fatal(problems)
+		}
+	}
+	standby.off = false
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, OK)
+	standby.off = true
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, Degraded)
+	standby.off, gateway.off = false, true
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, Degraded)
 }

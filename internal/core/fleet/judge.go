@@ -34,6 +34,8 @@ type site struct {
 	listedAt, handedAt time.Duration
 	// dark is set from the alert until the all-clear, and told once this run has raised that alert.
 	dark, told bool
+	// paired means that it has a standby that is no voucher, and which therefore always stands in.
+	paired bool
 }
 
 type speaker struct {
@@ -73,7 +75,7 @@ func (n *Node) list() {
 	for home := range n.listed.Homes() {
 		standIn := cmp.Or(speakers[idOf(home)], &speaker{id: idOf(home)})
 		now[home] = cmp.Or(was[home], &site{network: home})
-		now[home].speakers = []*speaker{standIn}
+		now[home].speakers, now[home].paired = []*speaker{standIn}, false
 	}
 	for _, key := range n.authority().Vouchers {
 		if m, ok := n.listed.Member(key); ok {
@@ -85,6 +87,9 @@ func (n *Node) list() {
 				}
 			}
 			s.speakers = slices.Insert(s.speakers, 0, sp)
+			if standby, ok := n.listed.Standby(key); ok && !n.view.IsVoucher(standby.Key) {
+				now[standby.Networks[0]].paired = true
+			}
 		}
 	}
 	n.sites = slices.SortedFunc(maps.Values(now), func(a, b *site) int { return cmp.Compare(a.network, b.network) })
