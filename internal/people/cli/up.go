@@ -251,12 +251,17 @@ func (a *app) metricsCommand() *cobra.Command {
 		Long:    `Prints what "qmesh up --metrics ADDR:PORT" serves, for a textfile collector.`,
 		Example: "  qmesh metrics > qmesh.prom",
 		Args:    operands(),
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
-			s, err := svc.Status(ctx)
-			if err == nil {
-				_, err = a.Stdout.Write(metrics.Format(&s))
-			}
-			return err
-		}),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			page := metrics.Unanswered()
+			err := a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+				s, err := svc.Status(ctx)
+				if err == nil {
+					page = metrics.Format(&s)
+				}
+				return err
+			})(cmd, args)
+			_, unwritten := a.Stdout.Write(page)
+			return errors.Join(err, unwritten)
+		},
 	}
 }

@@ -30,12 +30,21 @@ func Handler(svc api.Service) http.Handler {
 	return mux
 }
 
+const runningHelp = "1 if the daemon is running."
+
+// Unanswered returns all that is known of a device that gives no status, so that an alert can fire.
+func Unanswered() []byte {
+	var p page
+	p.gauge("running", runningHelp, 0)
+	return p.Bytes()
+}
+
 // Format returns the metrics of one status.
 func Format(s *api.Status) []byte {
 	var p page
 	p.family("build_info", "gauge", "Always 1. The version is the daemon's, and empty if none is running.")
 	p.sample("build_info", 1, label("version", s.Version))
-	p.gauge("running", "1 if the daemon is running.", flag(s.Running))
+	p.gauge("running", runningHelp, flag(s.Running))
 	p.gauge("member", "1 if this device is a current member.", flag(s.Member))
 	p.gauge("removed", "1 if this device has learnt of its own removal.", flag(s.Removed))
 	p.gauge("voucher", "1 if this device is a voucher.", flag(s.Voucher))
