@@ -126,6 +126,25 @@ func Logged(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *rost
 	return a
 }
 
+// OrApprovers fills in unknown Signers from the approvals that an entry holds of the change. Those decide a
+// delegate's removal, whose order another admin's vote may then complete.
+func (r Removal) OrApprovers(change wire.Hash, tallies []chain.Tally, admins *roster.Authority) Removal {
+	i := slices.IndexFunc(tallies, func(t chain.Tally) bool { return t.Change == change })
+	if !r.SignersUnknown || i < 0 || len(tallies[i].Approvals) < admins.K {
+		return r
+	}
+	r.SignersUnknown = false
+	for _, a := range tallies[i].Approvals {
+		r.Signers = append(r.Signers, Signature{AdminName(admins, a.Admin), a.Admin, a.Time()})
+	}
+	slices.SortFunc(r.Signers, earliestFirst)
+	return r
+}
+
+func earliestFirst(x, y Signature) int {
+	return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Admin, y.Admin))
+}
+
 // ByVoters is Logged, but with the entry's voters for the signers if those are not known.
 func ByVoters(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *roster.Roster, key wire.Key, d Decision) Removal {
 	a := Removal{Device: r.Label(key), Key: key, Reason: c.ShownReason(), Proposed: Instant(c.Made)}
@@ -173,7 +192,7 @@ func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire
 	for _, admin := range signers {
 		r.Signers = append(r.Signers, Signature{AdminName(admins, admin), admin, d.signedAt(admin, votes)})
 	}
-	slices.SortFunc(r.Signers, func(x, y Signature) int { return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Admin, y.Admin)) })
+	slices.SortFunc(r.Signers, earliestFirst)
 }
 
 // AdminName gives the start of the key for one who is no admin.

@@ -142,7 +142,8 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 			if unread != nil {
 				return e, unread
 			}
-			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision))
+			told := account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision)
+			c.Removals = append(c.Removals, told.OrApprovers(deed.ID, record.Tallies, judges.Authority))
 		}
 		c.Deciders = e.NameDeciders(c, deed.Change.OnlyRemoves())
 		e.Changes = append(e.Changes, c)

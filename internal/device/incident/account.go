@@ -94,6 +94,9 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 			tell = account.ByVoters
 		}
 		a.Entry, a.Removal = first.Entry.Header.Position, tell(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
+		if e.Version >= 6 {
+			a.Removal = a.OrApprovers(Removal(first.Entry, e.Device).ID(), first.Tallies, judges.Authority)
+		}
 	case logged:
 		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, r.Label(e.Device))
 	case !l.Barred(e.Device):

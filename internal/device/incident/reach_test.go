@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/visits"
@@ -76,11 +77,19 @@ func TestARecordNamesTheDelegateThatDecided(t *testing.T) {
 	c.Warrant = &roster.Warrant{Key: grant.Key, Name: grant.Name, Delegation: org.Head.Roster.Delegations()[0].ID}
 	c.Warrant.Sig, _ = org.Signer(grant.Name).Sign(c.WarrantMessage())
 	org.Append(c)
-	a, _, err := examine(t, org, gather(t, org, org.Ledger()), gatherer)
+	tally := chain.Tally{Change: c.ID()}
+	for _, agent := range org.Admins[:2] {
+		one, _ := chain.SignApproval(org.Scope, agent, c.ID(), chain.Approval{})
+		tally = tally.With(one)
+	}
+	e, log := gather(t, org, org.Ledger()), org.Ledger().Export(true)
+	log.Checkpoint.Head.Tallies = []chain.Tally{tally}
+	e.Log = log.Encode()
+	a, _, err := examine(t, org, e, gatherer)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !strings.Contains(a.Text(), "by the delegate night-desk") {
+	if !strings.Contains(a.Text(), "by the delegate night-desk") || len(a.Signers) != 2 {
 		t.Error(a.Text())
 	}
 }
