@@ -56,3 +56,16 @@ func TestEachKeyOfALargeRemovalKeepsItsSignersAndObjector(t *testing.T) {
 		t.Errorf("the notes take %d bytes", len(data))
 	}
 }
+
+// Before format 4 any admin's tool votes, unasked, for what a quorum has voted for.
+func TestVotesAfterTheQuorumDoNotDecideAChange(t *testing.T) {
+	d := newDeviceIn(t, 3)
+	c := d.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}})
+	n := chaintest.Child(d.Head, c)
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[:3]...)}})
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[3:]...)}})
+	d.take(chain.Bundle{Records: []chain.Record{d.Accept(n)}})
+	if carried, by, err := Carried(&d.disk, &n.Header, &c); !carried || len(by) != 3 {
+		t.Errorf("all the voters stand for its deciders (%t), or %d do: %v", !carried, len(by), err)
+	}
+}

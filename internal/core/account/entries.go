@@ -23,7 +23,7 @@ type acceptance struct {
 	Time    int64 `cbor:"2,keyasint"`
 }
 
-// A saving is the first quorum that a device saw for a change. It is kept only if another entry logs the change, or a thaw does.
+// A saving is the first quorum that a device saw for a change. It is kept only if another entry logs the change, a thaw does, or more admins vote.
 type saving struct {
 	Version int          `cbor:"1,keyasint"`
 	Entry   wire.Hash    `cbor:"2,keyasint"`
@@ -70,7 +70,7 @@ func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.T
 				return err
 			case s.Version == 0 && first:
 				notes.Put(name, wire.Encode(saving{version, n.Hash, deciding(n)}))
-			case s.Entry == n.Hash && accepted[n.Hash] && !thaw:
+			case s.Entry == n.Hash && accepted[n.Hash] && !thaw && len(deciding(n)) <= len(s.Votes):
 				notes.Delete(name)
 			}
 		}
@@ -109,11 +109,11 @@ func lastAccepted(disk store.Reader) (last int64, _ error) {
 	return last, nil
 }
 
-// Carried reports whether an accepted entry may only carry a change that an earlier one saved, and returns that one's votes if they are known.
+// Carried reports whether an accepted entry may only carry a change that an earlier quorum decided, and returns that one's votes if they are known.
 // A thaw carries what the freeze held up, so without a note only its retirements are known to be its voters' own.
 func Carried(disk store.Reader, h *chain.Header, c *roster.Change) (carried bool, savedBy []chain.Vote, _ error) {
 	s, err := read[saving](disk, savedPrefix+c.ID().String())
-	if err != nil || s.Version != 0 && s.Entry != h.Hash() {
+	if ownThaw := s.Entry == h.Hash() && len(h.Convicts) > 0; err != nil || s.Version != 0 && !ownThaw {
 		return true, s.Votes, err
 	}
 	unseenThaw := s.Version == 0 && len(h.Convicts) > 0
