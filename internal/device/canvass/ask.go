@@ -27,6 +27,9 @@ type inquiry struct {
 	promised map[wire.Key]bool
 	take     func(device wire.Key, answer []byte) bool
 	finish   func()
+	// parts holds the answers that are coming in pieces, and grew is set by each new piece.
+	parts map[wire.Key]*assembly
+	grew  bool
 }
 
 func (q *inquiry) answered(device wire.Key, body []byte) {
@@ -52,7 +55,7 @@ func (n *Node) Ask(ctx context.Context, body []byte, devices []wire.Key, take fu
 	defer finish()
 	id, self := rand.Uint64(), n.cfg.View().Self
 	n.mu.Lock()
-	n.inquiries[id] = &inquiry{lists.Set(devices), map[wire.Key]bool{self: true}, take, finish}
+	n.inquiries[id] = &inquiry{missing: lists.Set(devices), promised: map[wire.Key]bool{self: true}, take: take, finish: finish, parts: map[wire.Key]*assembly{}}
 	n.mu.Unlock()
 	defer n.with(id, func(*inquiry) { delete(n.inquiries, id) })
 
@@ -71,8 +74,8 @@ func (n *Node) Ask(ctx context.Context, body []byte, devices []wire.Key, take fu
 			return
 		}
 		n.with(id, func(q *inquiry) {
-			if quiet++; len(q.missing) < len(devices) {
-				quiet = 0
+			if quiet++; len(q.missing) < len(devices) || q.grew {
+				quiet, q.grew = 0, false
 			}
 			devices, promised = lists.SortedKeys(q.missing), lists.SortedKeys(q.promised)
 		})

@@ -42,6 +42,8 @@ const (
 	question
 	// An answer carries Body from Devices[0] towards Asker.
 	answer
+	// A part is like an answer, but Body is only one Piece of it. Earlier releases ignore it.
+	part
 )
 
 type message struct {
@@ -51,6 +53,7 @@ type message struct {
 	Asker   wire.Key   `cbor:"3,keyasint,omitzero"`
 	Devices []wire.Key `cbor:"4,keyasint,omitempty"`
 	Body    []byte     `cbor:"5,keyasint,omitempty"`
+	Piece   piece      `cbor:"6,keyasint,omitzero"`
 }
 
 // Config is what New needs.
@@ -70,6 +73,8 @@ type Node struct {
 
 	mu        sync.Mutex
 	inquiries map[uint64]*inquiry
+	// long is the last answer that was longer than a piece.
+	long longAnswer
 }
 
 type datagram struct {
@@ -118,7 +123,7 @@ func MayAsk(v *view.View, key wire.Key) bool { return v.IsVoucher(key) && !v.IsS
 
 func (n *Node) handle(from wire.Key, m message) {
 	switch v := n.cfg.View(); {
-	case m.Kind == answer && len(m.Devices) == 1:
+	case (m.Kind == answer || m.Kind == part) && len(m.Devices) == 1:
 		n.answered(v, from, m)
 	case !MayAsk(v, from), len(m.Body) > maxQuestion, len(m.Devices) > perCanvass:
 	case m.Kind == canvass:
@@ -126,8 +131,13 @@ func (n *Node) handle(from wire.Key, m message) {
 	case m.Kind == promise:
 		n.with(m.ID, func(q *inquiry) { q.promised[from] = true })
 	case m.Kind == question && MayAsk(v, m.Asker) && n.answering.Allow():
-		if body := n.cfg.Answer(m.Body); body != nil {
-			n.send(from, message{Kind: answer, ID: m.ID, Asker: m.Asker, Devices: []wire.Key{v.Self}, Body: body})
+		reply := message{Kind: answer, ID: m.ID, Asker: m.Asker, Devices: []wire.Key{v.Self}}
+		if n.answerAgain(from, reply) {
+			return
+		}
+		if reply.Body = n.cfg.Answer(m.Body); reply.Body != nil {
+			n.remember(reply)
+			n.send(from, reply)
 		}
 	}
 }
@@ -144,7 +154,7 @@ func (n *Node) collect(v *view.View, asker wire.Key, m message) {
 func (n *Node) answered(v *view.View, from wire.Key, m message) {
 	switch own := m.Devices[0] == from; {
 	case m.Asker == v.Self && (own || MayAsk(v, from)):
-		n.with(m.ID, func(q *inquiry) { q.answered(m.Devices[0], m.Body) })
+		n.with(m.ID, func(q *inquiry) { q.heard(m) })
 	case own && MayAsk(v, v.Self) && MayAsk(v, m.Asker) && n.relaying.Allow():
 		n.send(m.Asker, m)
 	}

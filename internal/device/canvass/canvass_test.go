@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
@@ -78,6 +81,32 @@ func TestOnlyAVoucherInGoodStandingIsAnswered(t *testing.T) {
 			if synctest.Wait(); m.answers.Load() > 0 {
 				t.Fatalf("%s was answered", name)
 			}
+		}
+	})
+}
+
+func TestALongAnswerCrossesAThinUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMesh(t, 2, 2, func(string, string) bool { return false })
+		archive, gateway := m.Key("clinic-2-device-1"), m.nodes[m.Key("clinic-2-gateway")]
+		journal := bytes.Repeat([]byte("a visit"), 4000)
+		m.nodes[archive].cfg.Answer = func([]byte) []byte { return journal }
+		uplink := rate.NewLimiter(32_000, 10_000)
+		for _, n := range []*Node{gateway, m.nodes[archive]} {
+			send := n.cfg.Send
+			n.cfg.Send = func(to wire.Key, body []byte) {
+				if m.nodes[to] == gateway || uplink.AllowN(time.Now(), len(body)) {
+					send(to, body)
+				}
+			}
+		}
+		var got []byte
+		m.nodes[m.Key("clinic-1-gateway")].Ask(t.Context(), []byte("?"), []wire.Key{archive}, func(_ wire.Key, answer []byte) bool {
+			got = answer
+			return true
+		})
+		if time.Sleep(time.Minute); !bytes.Equal(got, journal) {
+			t.Errorf("%d bytes came", len(got))
 		}
 	})
 }
