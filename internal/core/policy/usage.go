@@ -11,7 +11,7 @@ type Usage struct {
 }
 
 func (h *header) usage() Usage {
-	u := Usage{Src: h.src, Dst: h.dst, Service: h.service(), Reply: h.reply || h.role == complaint, Answered: h.served}
+	u := Usage{Src: h.src, Dst: h.dst, Service: h.service(), Reply: h.reply, Answered: h.served}
 	if h.reply {
 		u.Service = h.reverse().service()
 	}
