@@ -140,6 +140,11 @@ func TestThePageShowsThePresentOrSaysThatItDoesNot(t *testing.T) {
 			c.gatewaysDown.Store(false)
 			tab.See("Mar 2027", "as the gateways told it at")
 		},
+		"sites that are not heard yet": func(c *coop, tab *browser.Tab) {
+			c.restarted.Store(true)
+			tab.See("not yet")
+			tab.Miss("degraded", "48 h 0 min")
+		},
 		"selected text": func(c *coop, tab *browser.Tab) {
 			tab.See("3 of 5 signed")
 			browser.Read(tab, chromedp.Evaluate[bool](`(getSelection().selectAllChildren(document.querySelector("h3")), true)`))

@@ -25,7 +25,7 @@ const (
 )
 
 // coop is a made-up device in an organisation of 140 sites and 9,800 devices.
-type coop struct{ frozen, down, quarantine, laptop, counting, busy, reported, gatewaysDown atomic.Bool }
+type coop struct{ frozen, down, quarantine, laptop, counting, busy, reported, gatewaysDown, restarted atomic.Bool }
 
 var admins = strings.Fields("admin1 admin2 admin3 admin4 admin5 admin6 admin7 admin8 admin9")
 
@@ -44,6 +44,9 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		}
 		if silence, dark := map[int]float64{17: 150_000, 88: 61_000}[i]; dark {
 			site.Health, site.Why, site.Up, site.Heard, site.LeaseLeft = "dark", "not answering", nil, &silence, new(172_800-silence)
+		}
+		if c.restarted.Load() {
+			site.Health, site.Why, site.Up, site.Heard = "degraded", "not heard yet", nil, nil
 		}
 		s.Sites = append(s.Sites, site)
 	}

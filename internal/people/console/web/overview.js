@@ -44,9 +44,10 @@ function sites(s) {
   // Those in trouble come first. The rest keep their order, so that rows don't jump about.
   const rank = (site) => ["lapsed", "dark", "degraded", "ok", undefined].indexOf(site.health);
   const tones = { ok: "good", degraded: "warn", dark: "bad", lapsed: "bad" };
-  const health = (site) => (site.health ? el("div", pill(site.health, tones[site.health]), site.why && el("p.muted", site.why)) : el("span.muted", "unknown"));
+  const unheard = (site) => site.health === "degraded" && site.heard === null; // as after this voucher has started
+  const health = (site) => (site.health && !unheard(site) ? el("div", pill(site.health, tones[site.health]), site.why && el("p.muted", site.why)) : el("span.muted", "unknown"));
   const order = (a, b) => rank(a) - rank(b) || a.network.localeCompare(b.network, "en", { numeric: true });
-  const lease = (site) => site.lease_left === null ? el("span.muted", "unknown")
+  const lease = (site) => site.lease_left === null || site.heard === null ? el("span.muted", "unknown")
     : left(site) <= 0 ? pill("lapsed, if cut off", "bad")
     : el("div.gauge", span(left(site)), bar(Math.round((100 * left(site)) / s.lease_length), 100, leaseTone(left(site), s.lease_length)));
   return table(["Site", "Health", "Voucher", "Release", "Devices up", "Last heard", "Leases end within"], s.sites.toSorted(order).map((site) => [
