@@ -48,6 +48,19 @@ func (r *Roster) Promoted(key wire.Key) bool {
 	return slices.ContainsFunc(r.settings.Places, func(p *Place) bool { return p.Promoted == key })
 }
 
+// StandsBySince returns the gateway that a member stands by for, or did until a promotion that an earlier roster lacks.
+func (r *Roster) StandsBySince(earlier *Roster, m *Member) (gateway wire.Key, ok bool) {
+	if m.IsStandby() {
+		return m.StandsBy, true
+	}
+	for _, p := range slices.Backward(r.settings.Places) {
+		if p.Promoted == m.Key && !earlier.isRemoved(p.Key) {
+			return p.Key, true
+		}
+	}
+	return wire.Key{}, false
+}
+
 // IsStandby reports whether the log names a gateway that m stands by for.
 func (m *Member) IsStandby() bool { return m.StandsBy != wire.Key{} }
 

@@ -136,6 +136,18 @@ func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEd
 	return edits
 }
 
+// retirement checks that a member has some routes, or stands by for them. For a standby it returns the mark of a retirement.
+// A promotion counts only once it is accepted, since until then the other admins are shown a standby.
+func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.Prefix) (*roster.Pairing, error) {
+	key, standsBy := r.StandsBySince(s.ledger.Roster(), m)
+	gateway, _ := r.Place(key)
+	err := takesAway(s, []wire.Key{m.Key}, "route", routes, func(m *roster.Member) []netip.Prefix { return slices.Concat(m.Routes, gateway.Routes) })
+	if !standsBy {
+		return nil, err
+	}
+	return &roster.Pairing{Gateway: key}, err
+}
+
 func (a *app) routeCommand() *cobra.Command {
 	var standby bool
 	var addresses []string
@@ -159,14 +171,8 @@ func (a *app) routeCommand() *cobra.Command {
 				err = usagef("--address needs --standby")
 			case member && standby:
 				edit.Standby, err = s.pairing(cmd.Context(), r, m, subnets, addresses)
-			case member && !m.IsStandby():
-				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
-			case member:
-				if edit.DropRoutes != nil {
-					edit.Standby = &roster.Pairing{Gateway: m.StandsBy}
-				}
-				gateway, _ := r.Place(m.StandsBy)
-				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(*roster.Member) []netip.Prefix { return gateway.Routes })
+			case member && edit.DropRoutes != nil:
+				edit.Standby, err = s.retirement(r, m, edit.DropRoutes)
 			}
 			return roster.Change{Edit: append(handOver(r, edit), edit)}, err
 		})
