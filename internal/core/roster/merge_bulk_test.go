@@ -171,6 +171,10 @@ func hardCases(t *testing.T, format uint64) map[string]hardCase {
 			inTurn(wide, setRules(t, wide, "a", false, "any -> any any", "network:*,tag:x -> any tcp/22", "network:c -> any udp")),
 			setRules(t, wide, "a", false), rules("a", "any any; network:c -> any udp"),
 		},
+		"a new rule behind a clearing": {
+			inTurn(wide, setRules(t, wide, "a", false)),
+			setRules(t, wide, "a", false, "any -> any any", "network:*,tag:x -> any tcp/22", "network:c -> any udp"), rules("a", "any any; network:c -> any udp"),
+		},
 		"a retirement behind the gateway's removal": {inTurn(r, removing("first")), retiring(r, "spare", "first"), func(r *roster.Roster) bool {
 			return len(r.Routers()) == 0 && slices.ContainsFunc(r.Vacancies(), func(v roster.Vacancy) bool { return !v.Released })
 		}},

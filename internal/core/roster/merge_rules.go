@@ -116,6 +116,9 @@ func (m *merge) reinstate(n Network) []Rule {
 			if n.Open() {
 				m.noteRules(n.Name, NetworkEdit{Open: true}, errOverrules)
 			}
+			if m.mergesExactly() && len(e.Revoke) > 0 && len(e.Keep) == 0 { // before MergeFormat it also took, for good, the rules that overlap those
+				m.noteRules(n.Name, NetworkEdit{Open: true}, errForgotten)
+			}
 			m.work.spend(len(rules) * len(e.Allow))
 			since := *m
 			since.rivals = m.rivals[i+1:]
