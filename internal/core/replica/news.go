@@ -29,6 +29,7 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 		r.problem(err)
 	}
 	r.reportProgress()
+	r.noteCheckpointBars(news)
 	r.follow(from, news, length, frozen)
 	r.keepPiece(from, b.Checkpoint, wanted != nil && !slices.Equal(wanted, wire.Encode(r.ledger.Want())), news)
 	return news, err

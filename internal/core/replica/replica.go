@@ -85,6 +85,8 @@ type Replica struct {
 	// Other devices may bring those again, so none is reported before provenBy.
 	unproven []wire.Key
 	provenBy time.Duration
+	// barredUpTo is the position of the last checkpoint that barred keys while it was coming.
+	barredUpTo uint64
 	// savedAtSync is what Saved gave at the last sync.
 	savedAtSync uint64
 	restoration restoration
@@ -108,7 +110,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.unlinked, r.briefing.since = map[wire.Key]offer{}, now.Boot
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self, Shared: cfg.Shared})
-	if err = cmp.Or(err, r.readRestoration()); err != nil {
+	if err = cmp.Or(err, r.readRestoration(), r.readCheckpointBars()); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	if restored := r.ledger.Bar(cfg.Barred).Barred; !r.ledger.Empty() {

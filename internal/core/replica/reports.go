@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/view"
 )
@@ -61,8 +62,30 @@ func (v *vouching) reportFacts() reports.Facts {
 // orderPatience is how long after a start a bar whose order was lost waits for another device to bring that.
 const orderPatience = 20 * time.Second
 
+const barredUpToKey = "barred-up-to"
+
+// noteCheckpointBars stores the position of a checkpoint that has barred keys before all of it has come.
+// After a restart nothing else shows that the log has removed those.
+func (r *Replica) noteCheckpointBars(news chain.News) {
+	if len(news.Barred) > 0 && r.progress.target > r.barredUpTo {
+		r.barredUpTo = r.progress.target
+		r.put(barredUpToKey, wire.Encode(r.barredUpTo))
+	}
+}
+
+func (r *Replica) readCheckpointBars() error {
+	data, err := r.Get(barredUpToKey)
+	if data != nil {
+		r.barredUpTo, err = wire.Decode[uint64](data)
+	}
+	return err
+}
+
 // Outdated returns the keys that are barred here by a removal which other devices do not obey, in order.
 func (r *Replica) Outdated() []wire.Key {
+	if r.position() < r.barredUpTo {
+		return nil
+	}
 	if r.now.Boot < r.provenBy {
 		return lists.Without(r.ledger.Outdated(), r.unproven)
 	}

@@ -167,3 +167,27 @@ func TestAPeerThatWasBehindGetsTheReportLater(t *testing.T) {
 		t.Errorf("one open report cost a link %d messages in six hours", sent)
 	}
 }
+
+func TestAnInterruptedCatchUpReportsNoLoggedRemoval(t *testing.T) {
+	m := newMesh(t, 2, 3)
+	away, stolen := m.start(laptop(1, 1)), m.org.Key(laptop(1, 2))
+	m.org.Append(m.org.Remove(laptop(1, 2)))
+	m.inventory()
+	m.org.Fill(300, 0)
+	g := m.start(gateway(1))
+	m.tamper = func(_, _ *device, body []byte) []byte {
+		if away.view.IsBarred(stolen) {
+			return nil
+		}
+		return body
+	}
+	m.link(away, g)
+	m.await("the bar", time.Minute, func() bool { return away.view.IsBarred(stolen) })
+	m.run(time.Second, nil)
+	g.crash()
+	away.crash()
+	away.boot()
+	if m.run(time.Minute, nil); away.atHead() || len(away.OpenReports()) > 0 {
+		t.Errorf("it has caught up (%t), or reports %v", away.atHead(), away.OpenReports())
+	}
+}
