@@ -184,7 +184,10 @@ func (l *Layout) Former(hosts netip.Prefix) bool {
 }
 
 // Shadowed reports whether any of a claim's plain addresses stand for another gateway's machines, or might.
-func (l *Layout) Shadowed(c Claim) bool { return l.contest.shadowed(c) }
+func (l *Layout) Shadowed(c Claim) bool {
+	elsewhere := func(rival Claim) bool { return rival.Hosts.Overlaps(c.Hosts) && !rival.Member.Shares(c.Member) }
+	return l.contest.shadowed(c) || !l.contest.holds(c) && slices.ContainsFunc(l.Claims, elsewhere)
+}
 
 // Vacancy finds the removed gateway's subnet that holds an address which Locate does not find.
 func (l *Layout) Vacancy(addr netip.Addr) (End, bool) {

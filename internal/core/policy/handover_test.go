@@ -33,3 +33,17 @@ func TestASubnetThatIsHandedToARemovedGatewayStaysClosedUntilItIsReleased(t *tes
 		}
 	}
 }
+
+func TestNeitherOfTwoFormerClinicsWithTheSameNumbersCanProveItsLAN(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(3, 3)})
+	subnet := netip.MustParsePrefix("192.168.7.0/24")
+	var memory policy.Memory
+	for i, name := range []string{"clinic-1-gateway", "clinic-2-gateway"} {
+		org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key(name), AddRoutes: []netip.Prefix{subnet}}}}))
+		gateway, _ := org.Head.Roster.ByName(name)
+		memory.Subnets = append(memory.Subnets, gateway.Vacate(subnet))
+		if l := memory.Layout(org.Head.Roster, org.Key("clinic-3-device-1")); l.Shadowed(l.Claims[0]) != (i > 0) {
+			t.Errorf("with %d former clinics, one is shadowed: %t", i+1, i == 0)
+		}
+	}
+}

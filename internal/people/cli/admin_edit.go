@@ -119,7 +119,7 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 	return wire.Key{}, withNext(fmt.Errorf("%d removed devices were called %.70q", len(gone), text), "give the key, which 'qmesh log' shows")
 }
 
-// handOver returns the edits that take a gateway's new subnets from the others in its networks. In two changes,
+// handOver returns the edits that take a gateway's new subnets from the others of its clinic. In two changes,
 // devices would stop guarding a subnet in between. It takes only what the new routes hold whole, and nothing from a pair.
 func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEdit) {
 	m, member := r.Member(edit.Key)
@@ -129,7 +129,7 @@ func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEd
 	heir := &roster.Member{Networks: m.Networks, Routes: edit.AddRoutes}
 	for _, old := range r.Routers() {
 		moved := lists.Filter(old.Routes, func(route netip.Prefix) bool { return old.Vacate(route).FilledBy(heir) })
-		if _, paired := r.Standby(old.Key); old.Key != m.Key && len(moved) > 0 && !paired {
+		if _, paired := r.Standby(old.Key); old.Key != m.Key && old.Networks[0] == m.Networks[0] && len(moved) > 0 && !paired {
 			edits = append(edits, roster.MemberEdit{Key: old.Key, DropRoutes: moved})
 		}
 	}

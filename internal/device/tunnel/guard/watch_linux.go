@@ -79,7 +79,7 @@ func lift(s netplan.Standing, f netplan.Fence) error {
 // An onlooker follows the proofs of a daemon, which cannot end them while it is paused or stuck.
 type onlooker struct{ vetoed []netplan.Proof }
 
-// look closes the LAN of each proof that has ended, once.
+// look closes the LAN of each proof that has ended, unless it has done so already.
 func (o *onlooker) look(h *host, f netplan.Fence) (problems []string) {
 	if len(f.Subnets) == 0 {
 		return nil
@@ -87,6 +87,9 @@ func (o *onlooker) look(h *host, f netplan.Fence) (problems []string) {
 	local, err := h.scan(f.Extent())
 	if err != nil {
 		return []string{fmt.Sprintf("cannot list the local networks: %v", err)}
+	}
+	if o.vetoed != nil && linuxfw.Flushed() {
+		o.vetoed = nil
 	}
 	var vetoed []netplan.Proof
 	for _, p := range f.Proofs {

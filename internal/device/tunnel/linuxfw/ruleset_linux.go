@@ -264,8 +264,9 @@ func (r ruleset) mayLeave() []phrase {
 			rules = append(rules, rule(to.neighbour(n), published, accept))
 		}
 	}
-	for _, local := range r.Proved {
-		rules = append(rules, rule(to.linkAt(local.Link.Index), answer, setMark(passMark), accept))
+	for _, local := range r.Proved { // a former gateway still tracks the LAN's answers, which are not its own
+		out := to.linkAt(local.Link.Index)
+		rules = append(rules, rule(from.linkAt(local.Link.Index), out, back), rule(out, answer, setMark(passMark), accept))
 	}
 	return rules
 }

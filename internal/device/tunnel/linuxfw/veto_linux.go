@@ -24,3 +24,10 @@ func Veto(local netplan.Network) error {
 	}
 	return c.Flush()
 }
+
+// Flushed reports whether the table that holds the vetoes is gone, as after a firewall's reload.
+func Flushed() bool {
+	t := table(lastingTable)
+	_, err := new(nftables.Conn).ListTableOfFamily(t.Name, t.Family)
+	return err != nil
+}
