@@ -20,10 +20,12 @@ type Release struct {
 
 // The releases so far.
 var (
-	First    = Release{"044c252", 1}
-	Second   = Release{"56a1ef9", 2}
-	Third    = Release{"f160537", 3}
-	Fourth   = Release{"58bc3ff", 3}
+	First  = Release{"044c252", 1}
+	Second = Release{"56a1ef9", 2}
+	Third  = Release{"f160537", 3}
+	Fourth = Release{"58bc3ff", 3}
+	Fifth  = Release{"724c1cf4", 4}
+	// Releases are those whose stored files the tests open.
 	Releases = []Release{First, Second, Third, Fourth}
 )
 
