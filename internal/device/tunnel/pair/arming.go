@@ -4,10 +4,12 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/onlink"
@@ -30,12 +32,19 @@ type arming struct {
 
 	mu sync.Mutex
 	place
-	// links are those that the machine has had since it woke. recognised is true once they have shown themselves to be home's.
-	links      []Assigned
+	// links are those that the machine has now. recognised is true while they show it to be at home.
+	links      []link
 	recognised bool
 	looked     time.Duration
 	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present links.
 	keyed, proved wire.Key
+}
+
+// A link is known once a landmark or the partner has answered there, since the machine woke or got that link.
+type link struct {
+	Assigned
+	since time.Duration
+	known bool
 }
 
 // A prover is an *onlink.Asker.
@@ -47,7 +56,7 @@ type prover interface {
 func newArming(dir string, phones Phones, arp Neighbourhood) *arming {
 	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir)}
 	a.saver = store.NewSaver(a.save)
-	a.doubt(nil)
+	a.recognised = len(a.landmarks) == 0
 	return a
 }
 
@@ -87,13 +96,47 @@ func (a *arming) move(to whereabouts) {
 		a.place = place{where: to}
 		a.saver.Save()
 	}
-	a.recognised = to == home
 }
 
-// doubt follows anything that may have been a move. A machine with no landmarks has only its saved verdict to go by.
-func (a *arming) doubt(links []Assigned) {
-	a.links, a.proved, a.looked = links, wire.Key{}, 0
-	a.recognised = len(a.landmarks) == 0 || a.landmarks.among(a.arp.Heard(0))
+// doubt follows anything that may have been a move. It waits for the first answers, so that as a rule a machine at home goes on carrying.
+func (a *arming) doubt(present []Assigned, woke bool, now time.Duration) {
+	before := a.links
+	a.links, a.proved = nil, wire.Key{}
+	for _, assigned := range present {
+		l := link{Assigned: assigned, since: now}
+		if i := slices.IndexFunc(before, func(old link) bool { return old.Assigned == assigned }); i >= 0 && !woke {
+			l = before[i]
+		}
+		a.links = append(a.links, l)
+	}
+	a.callLandmarks()
+	a.arp.Await()
+}
+
+func (a *arming) callLandmarks() {
+	for _, l := range a.links {
+		if !l.known {
+			a.arp.Ask(l.Assigned, slices.Collect(maps.Keys(a.landmarks.in(l.Prefix))))
+		}
+	}
+}
+
+// recognise reports whether some link is home's, and none has only strangers. One whose machines are all off says nothing.
+// Beside a link with a shared address, nor does one without, which may be a bridge that travels with the machine.
+func (a *arming) recognise(found lan, now time.Duration) bool {
+	known, strange := false, false
+	for i := range a.links {
+		l := &a.links[i]
+		landmarks, heard := a.landmarks.in(l.Prefix), Landmarks{}
+		if !l.known && len(landmarks) > 0 {
+			heard = a.arp.Heard(l.Assigned, now-l.since)
+			l.known = landmarks.among(heard)
+		}
+		if len(found.berths) == 0 || slices.ContainsFunc(found.berths, func(b Berth) bool { return b.Own == l.Assigned }) {
+			known, strange = known || l.known, strange || !l.known && len(heard) > 0
+		}
+	}
+	return known && !strange || len(a.landmarks) == 0 // with none, the saved verdict is all that there is
 }
 
 // check brings the verdict up to date. woke says that the daemon has started, or has stood still.
@@ -106,30 +149,33 @@ func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.D
 	case a.where == unpaired, a.where == lone:
 		a.move(away)
 	}
-	if woke || !slices.Equal(found.links, a.links) {
-		a.doubt(found.links)
+	if woke || !slices.EqualFunc(a.links, found.links, func(l link, present Assigned) bool { return l.Assigned == present }) {
+		a.doubt(found.links, woke, now)
 	}
-	a.recognised = a.recognised || a.landmarks.among(a.arp.Heard(0))
 	a.seekProof(m, found, partnerLeads)
-	if now-a.looked >= lookEvery || a.looked == 0 {
+	a.recognised = a.recognise(found, now)
+	if now-a.looked >= lookEvery {
 		a.looked = now
-		a.lookAround(m)
+		a.callLandmarks()
+		a.learn(m, now)
 	}
 }
 
 // seekProof asks on each LAN while the partner leads, and so is there. Only then does silence count.
 func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
 	var guesses []onlink.Guess
-	if found.obstacle == "" && m.partner != nil && partnerLeads && a.proved != m.partner.Key {
+	if found.obstacle == "" && m.partner != nil && partnerLeads {
 		for _, b := range found.berths {
-			guesses = append(guesses, guess(m, b))
+			if a.proved != m.partner.Key || !a.linkAt(b.Own.Index, b.Own.Addr()).known {
+				guesses = append(guesses, guess(m, b))
+			}
 		}
 	}
 	unproved := 0
 	for g, verdict := range a.asker.Test(guesses) {
 		switch verdict {
 		case onlink.Proved:
-			a.proved = g.Gateway
+			a.proved, a.linkAt(g.Link, g.From).known = g.Gateway, true
 		case onlink.Unproved:
 			unproved++
 		case onlink.Pending:
@@ -144,28 +190,28 @@ func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
 	}
 }
 
-// lookAround learns the landmarks at home, and otherwise asks for them.
-func (a *arming) lookAround(m members) {
-	for _, link := range a.links {
-		if a.where == home && a.recognised {
-			a.learn(a.arp.Heard(link.Index), m)
-			continue
-		}
-		for host := range a.landmarks {
-			if link.Contains(host) {
-				a.arp.Ask(link, host)
-			}
-		}
-	}
+// linkAt returns a present link.
+func (a *arming) linkAt(index int, own netip.Addr) *link {
+	return &a.links[slices.IndexFunc(a.links, func(l link) bool { return l.Index == index && l.Addr() == own })]
 }
 
-func (a *arming) learn(heard Landmarks, m members) {
-	for _, shared := range m.gateway.Shared {
-		delete(heard, shared)
+// homeLinks returns those on which any machine that answers is a landmark.
+func (a *arming) homeLinks() []link {
+	if a.where != home || !a.recognised {
+		return nil
 	}
-	if next := a.landmarks.with(heard); !maps.Equal(next, a.landmarks) {
-		a.landmarks = next
-		a.saver.Save()
+	return lists.Filter(a.links, func(l link) bool { return l.known || len(a.landmarks.in(l.Prefix)) == 0 })
+}
+
+// learn notes the machines that have answered. The rest of the ARP table may be left from another LAN, and is asked.
+func (a *arming) learn(m members, now time.Duration) {
+	for _, l := range a.homeLinks() {
+		heard := a.arp.Heard(l.Assigned, now-l.since).without(m.gateway.Shared)
+		if next := a.landmarks.with(l.Prefix, heard); !maps.Equal(next, a.landmarks) {
+			a.landmarks = next
+			a.saver.Save()
+		}
+		a.arp.Ask(l.Assigned, a.landmarks.lacks(l.Prefix, a.arp.Heard(l.Assigned, ever).without(m.gateway.Shared)))
 	}
 }
 

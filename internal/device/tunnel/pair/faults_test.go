@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	firstLAN, secondLAN = netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("198.51.100.0/24")
-	sharedOnSecond      = netip.MustParseAddr("198.51.100.2")
+	firstLAN, secondLAN   = netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("198.51.100.0/24")
+	sharedOnSecond, guest = netip.MustParseAddr("198.51.100.2"), netip.MustParseAddr("198.51.100.50")
 )
 
 func (w *world) change(c roster.Change) {
@@ -73,9 +73,7 @@ func TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack(t *testing
 	w := onDisk(t, dir)
 	w.spare.elsewhere = true
 	w.powerCut()
-	if w.spare.holds || !w.spare.seat.Astray() {
-		t.Error("it has taken over on another LAN")
-	}
+	w.refuses(w.spare)
 	w.spare.elsewhere = false
 	w.run(5 * time.Second)
 	w.leads(w.spare, 2)
@@ -96,15 +94,44 @@ func TestAStandbyIsReadyOnlyOnceItHasSavedItsProof(t *testing.T) {
 	w.leads(w.spare, 2)
 }
 
-func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
-	w := newWorld(t)
+// addLAN gives both machines the second LAN, and has them share some addresses.
+func (w *world) addLAN(addresses ...netip.Addr) {
 	w.first.second, w.spare.second = true, true
 	w.edit(roster.MemberEdit{Key: w.first.view.Self, AddRoutes: []netip.Prefix{secondLAN}})
 	w.edit(roster.MemberEdit{
 		Key: w.spare.view.Self, AddRoutes: []netip.Prefix{firstLAN, secondLAN},
-		Standby: &roster.Pairing{Gateway: w.first.view.Self, Shared: []netip.Addr{shared, sharedOnSecond}},
+		Standby: &roster.Pairing{Gateway: w.first.view.Self, Shared: addresses},
 	})
 	w.run(5 * time.Second)
+}
+
+func TestOneLANDoesNotVouchForAnother(t *testing.T) {
+	for _, addresses := range [][]netip.Addr{{shared}, {shared, sharedOnSecond}} {
+		dir := t.TempDir()
+		makeState(t, dir)
+		w := onDisk(t, dir)
+		w.addLAN(addresses...)
+		w.spare.elsewhere = true
+		w.powerCut()
+		w.refuses(w.spare)
+		w.spare.elsewhere, w.spare.off = false, guest
+		w.powerCut()
+		w.leads(w.spare, 2)
+	}
+}
+
+func TestAnAnswerFromBeforeTheStartIsNoSignOfHome(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.spare.elsewhere, w.spare.off = true, scanner
+	w.powerCut()
+	w.refuses(w.spare)
+}
+
+func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
+	w := newWorld(t)
+	w.addLAN(shared, sharedOnSecond)
 	w.first.second, w.spare.second = false, false
 	w.run(10 * time.Second)
 	w.leads(w.first, 1)
@@ -218,12 +245,13 @@ func TestAStandbyDatesItsCallsAfterAFastGateways(t *testing.T) {
 
 func TestLandmarksAreBoundedAndNoneIsVirtual(t *testing.T) {
 	router := Landmarks{shared: "02:00:00:00:00:01"}
-	known := router.with(Landmarks{scanner: "00:00:5e:00:01:01"})
+	lan := netip.MustParsePrefix("192.0.0.0/4")
+	known := router.with(lan, Landmarks{scanner: "00:00:5e:00:01:01"})
 	if len(known) != 1 {
 		t.Errorf("they are %v", known)
 	}
 	for host := secondLAN.Addr(); secondLAN.Contains(host); host = host.Next() {
-		known = known.with(Landmarks{shared: router[shared], host: host.String()})
+		known = known.with(lan, Landmarks{shared: router[shared], host: host.String()})
 	}
 	if len(known) != maxLandmarks || !known.among(router) {
 		t.Errorf("after many visitors they are %v", known)

@@ -59,6 +59,10 @@ type node struct {
 	dir string
 	// second is true while it is on the pair's second LAN.
 	second, advertised, noForwarding bool
+	// arp is its ARP table, and off a machine that does not answer it.
+	arp      Landmarks
+	answered map[netip.Addr]time.Duration
+	off      netip.Addr
 }
 
 func (w *world) Now() clock.Time                       { return clock.Time{Boot: w.now} }
@@ -68,9 +72,20 @@ func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys,
 func (*node) PhonesHeard() []envelope.Phone            { return nil }
 func (*node) ForgetPhones()                            {}
 
-// Heard has the same address answer on every LAN, from another machine.
-func (n *node) Heard(int) Landmarks    { return Landmarks{scanner: fmt.Sprint(n.elsewhere)} }
-func (*node) Ask(Assigned, netip.Addr) {}
+func (n *node) Heard(on Assigned, within time.Duration) Landmarks {
+	return n.arp.in(on.Prefix).where(func(host netip.Addr) bool { return n.filter.Clock.Now().Boot-n.answered[host] <= within })
+}
+
+// Ask has the same address answer on every first LAN, from another machine. The second LAN goes where the machine goes.
+func (n *node) Ask(_ Assigned, hosts []netip.Addr) {
+	for _, host := range hosts {
+		if host != n.off {
+			n.arp[host], n.answered[host] = fmt.Sprint(n.elsewhere && firstLAN.Contains(host)), n.filter.Clock.Now().Boot
+		}
+	}
+}
+
+func (*node) Await() {}
 
 func (n *node) orders(isolated, deaf bool) Orders {
 	o, _ := n.seat.Orders(isolated, deaf)
@@ -111,7 +126,7 @@ func unproved(t *testing.T) *world {
 		t.Fatal(problems)
 	}
 	for _, n := range w.nodes() {
-		n.view.Roster = r
+		n.view.Roster, n.arp, n.answered = r, Landmarks{scanner: "false", guest: "false"}, map[netip.Addr]time.Duration{}
 		w.boot(n)
 	}
 	w.run(5 * time.Second)
@@ -290,6 +305,12 @@ func TestAStandbyNeedsTheKeysAndAProof(t *testing.T) {
 func (w *world) refuses(n *node) {
 	w.t.Helper()
 	far, _ := n.view.Member(w.far.view.Self)
+	if n.seat.standing.standby { // its gate leaves the subnet to the gateway, and must also refuse if it takes itself for the leader
+		if pass := n.filter.Pass(); pass.Carries(far.Addr.As4(), scanner.As4()) != policy.ErrTransit {
+			w.t.Error("a standby on another LAN does not stand aside")
+		}
+		n.filter.Gate.SetLeader(w.first.view.Self, n.view.Self)
+	}
 	if pass := n.filter.Pass(); n.holds || pass.Carries(far.Addr.As4(), scanner.As4()) != policy.ErrAstray {
 		w.t.Error("a machine on another LAN carries the subnet")
 	}
