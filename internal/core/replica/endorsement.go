@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type endorsement struct {
 	started time.Duration
 	// here holds, by entry, the admins who have voted at this device since then.
 	here map[wire.Hash][]wire.Key
+	// attended holds the admins who have answered the challenge.
+	attended  map[wire.Key]bool
+	challenge wire.Hash
 	// stored holds the saved entries that were on the disk, which are old whatever their dates.
 	stored []wire.Hash
 	// given is set by the first entry that endorses the log, and alone by one that needs no voucher's word beside it.
@@ -35,7 +39,7 @@ type endorsement struct {
 const clocksDiffer = time.Minute
 
 func newEndorsement(l *chain.Ledger, now time.Duration) endorsement {
-	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}}
+	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}, attended: map[wire.Key]bool{}}
 	for _, n := range l.Nodes() {
 		if n.Saved {
 			e.stored = append(e.stored, n.Hash)
@@ -99,6 +103,10 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 			return 0, true
 		}
 	}
+	if n := v.attendedTip(); n != nil {
+		e.given, e.alone, e.parent = true, true, n.Header.Position // it may have been in force before
+		return 0, true
+	}
 	if len(l.Head().Vouchers().Keys) == 1 && v.keeper != nil {
 		if entries := v.endorsing(v.recent); v.keeper.Muster(len(entries) > 0) {
 			e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
@@ -126,7 +134,7 @@ func (v *vouching) reseats(n *chain.Node) bool {
 
 // heard returns the admins whose tools have sent all their old votes since the restore.
 func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
-	heard := map[wire.Key]bool{}
+	heard := maps.Clone(v.endorsement.attended)
 	for _, n := range v.r.ledger.Nodes() {
 		for _, vote := range lists.Filter(n.Votes, isNew) {
 			heard[vote.Admin] = true

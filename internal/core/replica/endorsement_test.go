@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/seal"
 )
 
 // awaitsTheAdmins checks that a restored voucher has no lease until a quorum has signed at it.
@@ -132,4 +134,35 @@ func TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices(t *testing
 			}
 		})
 	}
+}
+
+func TestAdminsWithNothingNewToSignWakeAVoucherByAttending(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	attend := func(signers ...wire.Signer) (last seal.Attendance, err error) {
+		challenge, _ := g.Challenge()
+		for _, signer := range signers {
+			last, _ = seal.Attend(m.org.Scope, signer, challenge)
+			err = errors.Join(err, g.TakeAttendance(g.time(), last))
+		}
+		g.drain()
+		return last, err
+	}
+	admins, saved, then := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("saved"))), g.time().Wall.Add(-time.Hour)
+	g.voteInTurn(saved, then, admins[:5]...)
+	earlier, _ := attend(admins[:4]...)
+	if _, err := attend(wire.KeyFromSeed([32]byte{1})); err == nil || m.run(time.Minute, g.leased) {
+		t.Fatal("a stranger has attended, or four admins have woken it")
+	}
+	m.restart(g)
+	g.voteInTurn(chaintest.Child(saved, m.org.Add(newcomer("lost"))), then, admins[0])
+	if _, err := attend(admins[:5]...); err != nil || m.run(time.Minute, g.leased) {
+		t.Fatalf("the four absent admins may have saved the next entry, and leased is %t: %v", g.leased(), err)
+	}
+	if g.TakeAttendance(g.time(), earlier) == nil {
+		t.Error("it takes an answer from before its restart")
+	}
+	_, _ = attend(admins[5])
+	m.await("it has a lease", 10*time.Second, g.leased)
 }

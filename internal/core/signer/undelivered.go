@@ -35,3 +35,6 @@ func (s *Session) UndeliveredItems() []Item {
 		return item.Approved && (ids[item.id] || ordered)
 	})
 }
+
+// Behind reports whether this admin has seen a newer accepted entry than the device holds.
+func (s *Session) Behind() bool { return s.rules.Behind() }

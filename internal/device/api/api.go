@@ -34,6 +34,7 @@ const ErrUnsaved wire.Refusal = "unsaved"
 //
 // A device argument is a name, an overlay address, or a key or its first 12 digits.
 type Service interface {
+	Attending
 	Incidents
 	Delegating
 

@@ -100,6 +100,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if err = run(ctx, s, args); err != nil && proposes && !s.asked {
 			s.tellUndelivered()
 		}
+		s.attend(ctx, err)
 		return s.stillAMember(err)
 	})
 	return cmd

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/seal"
+)
+
+// Challenge returns what admins sign to attend a restored voucher, or zero if this device does not wait for them.
+func (r *Replica) Challenge() (wire.Hash, error) {
+	e := &r.v.endorsement
+	if r.ledger.Empty() || !r.v.unprovenSealer() || e.alone {
+		return wire.Hash{}, nil
+	}
+	if e.challenge == (wire.Hash{}) {
+		if _, err := io.ReadFull(r.cfg.Rand, e.challenge[:]); err != nil {
+			return wire.Hash{}, fmt.Errorf("making a challenge: %w", err)
+		}
+	}
+	return e.challenge, nil
+}
+
+// TakeAttendance takes an admin's answer to the Challenge.
+func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
+	e := &r.v.endorsement
+	if e.challenge == (wire.Hash{}) || !a.Answers(r.cfg.Scope, e.challenge) {
+		return fmt.Errorf("%w: that answers no challenge of this run of the daemon", wire.ErrReplayed)
+	}
+	excludes := func(n *chain.Node) bool { return n.Roster == nil || !n.Roster.Authority().IsAdmin(a.Admin) }
+	if lists.Every(append(r.ledger.Nodes(), r.ledger.Head()), excludes) {
+		return chain.ErrNotAdmin
+	}
+	r.begin(now)
+	e.attended[a.Admin] = true
+	r.v.soon()
+	r.finish()
+	return nil
+}
+
+// attendedTip returns a saved entry, with votes of any age, beyond which the admins who have attended show that nothing was sealed.
+// If it changes the admins, they must include one of every quorum of the new admins too.
+func (v *vouching) attendedTip() *chain.Node {
+	l, attended := v.r.ledger, v.endorsement.attended
+	meetsEveryQuorum := func(n *chain.Node) bool { return unheard(n.Roster.Authority(), attended) < n.Roster.Authority().K }
+	if len(attended) < l.Roster().Authority().K || !meetsEveryQuorum(l.Head()) {
+		return nil
+	}
+	doubts := v.perhapsSealed(attended)
+	for _, n := range doubts {
+		if _, sealable := l.Ballot(n); sealable && meetsEveryQuorum(n) && v.rival(n, doubts) == nil {
+			return n
+		}
+	}
+	return nil
+}
