@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -62,19 +63,30 @@ type rewritable interface {
 	Sync() error
 }
 
-// rewriteLine makes a file of some size hold one line, without replacing the file. It first puts the line
+// page is the most that a torn write or a bad block is taken to destroy. Nothing is
+// written into a page that holds the only copy of something saved.
+const page = 4096
+
+func wholePages(size int64) int64 { return (size + page - 1) / page * page }
+
+// rewriteLine makes a file of some size hold one line, without replacing the file. It first puts the line in a page
 // past the end, so after a crash the last whole line is the old or the new. Lines must carry a checksum.
 func rewriteLine(f rewritable, size int, line []byte) error {
-	put := func(data []byte, at int) error {
-		_, err := f.WriteAt(data, int64(at))
+	put := func(data []byte, at int64) error {
+		_, err := f.WriteAt(data, at)
 		return errors.Join(err, f.Sync())
 	}
-	gap := bytes.Repeat([]byte{'\n'}, max(len(line)-size, 1))
-	if err := put(append(gap, line...), size); err != nil {
+	first := fillPages(line)
+	if err := put(fillPages(append([]byte{'\n'}, line...)), wholePages(int64(max(size, len(first))))); err != nil {
 		return err
 	}
-	if err := put(line, 0); err != nil {
+	if err := put(first, 0); err != nil {
 		return err
 	}
-	return errors.Join(f.Truncate(int64(len(line))), f.Sync())
+	return errors.Join(f.Truncate(int64(len(first))), f.Sync())
+}
+
+// fillPages pads a line with spaces, since to cut or extend a file within a page rewrites that page.
+func fillPages(line []byte) []byte {
+	return fmt.Appendf(nil, "%-*s\n", wholePages(int64(len(line)))-1, bytes.TrimSuffix(line, []byte{'\n'}))
 }

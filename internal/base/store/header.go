@@ -13,12 +13,6 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// page is the most that a torn write or a bad block is taken to destroy. Nothing is
-// written into a page that holds the only copy of something saved.
-const page = 4096
-
-func wholePages(size int64) int64 { return (size + page - 1) / page * page }
-
 // The first two pages each hold a header, and frames follow.
 const firstFrame = 2 * page
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -23,7 +24,7 @@ func TestAnIdentityStaysTheSameFile(t *testing.T) {
 	if after.Mode()&0o200 == 0 {
 		t.Error("it is still read-only, so only root could have written it")
 	}
-	if text, _ := os.ReadFile(name); !os.SameFile(before, after) || string(text) != string(id.encode()) {
+	if text, _ := os.ReadFile(name); !os.SameFile(before, after) || !bytes.Equal(bytes.TrimSpace(text), bytes.TrimSpace(id.encode())) {
 		t.Error("the file was replaced, or does not hold just the new identity")
 	}
 }
@@ -36,6 +37,9 @@ type dyingFile struct {
 
 func (f *dyingFile) WriteAt(p []byte, at int64) (int, error) {
 	n := min(len(p), f.left)
+	if text := len(bytes.TrimRight(p, " \n")); n > text { // one place in the padding stands for all
+		n, f.left = len(p), f.left+len(p)-text-1
+	}
 	f.data = append(f.data, make([]byte, max(int(at)+n-len(f.data), 0))...)
 	f.left -= copy(f.data[at:], p[:n])
 	return n, f.Sync()
@@ -70,6 +74,55 @@ func TestCrashesWhileAnIdentityIsRewrittenLeaveAWholeOne(t *testing.T) {
 			left, finished = crash(f, long, next)
 			for second, again := first%23, false; !again; second += 23 {
 				_, again = crash(&dyingFile{data: []byte(string(f.data)), left: second}, left, long)
+			}
+		}
+	}
+}
+
+// A tearingFile loses power at one write or truncation, which destroys every page that it touches.
+type tearingFile struct {
+	data []byte
+	left int
+}
+
+func (f *tearingFile) touch(from, to int64) {
+	if f.left--; f.left == 0 {
+		clear(f.data[from/page*page : min(wholePages(to), int64(len(f.data)))])
+	}
+}
+
+func (f *tearingFile) WriteAt(p []byte, at int64) (int, error) {
+	f.data = append(f.data, make([]byte, max(int(at)+len(p)-len(f.data), 0))...)
+	copy(f.data[at:], p)
+	f.touch(at, at+int64(len(p)))
+	return len(p), nil
+}
+
+func (f *tearingFile) Truncate(size int64) error {
+	f.data = f.data[:size]
+	f.touch(size, size)
+	return nil
+}
+
+func (f *tearingFile) Sync() error {
+	if f.left == 0 {
+		return os.ErrClosed
+	}
+	return nil
+}
+
+func TestATornPageWhileAnIdentityIsRewrittenLosesNoKey(t *testing.T) {
+	was := NewIdentity("standby", nil)
+	for _, seeds := range []int{1, 200} {
+		next := was
+		next.FormerSeeds = make([][32]byte, seeds)
+		for cuts := range 16 {
+			f := &tearingFile{data: was.encode()}
+			for _, f.left = range []int{1 + cuts/4, 1 + cuts%4} {
+				_ = rewriteLine(f, len(f.data), next.encode())
+				if got, _ := parseIdentity(string(f.data)); got.Seed != was.Seed {
+					t.Fatalf("the key is lost to cuts at steps %d and %d", 1+cuts/4, 1+cuts%4)
+				}
 			}
 		}
 	}
