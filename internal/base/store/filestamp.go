@@ -54,13 +54,25 @@ func stampsBeside(file string) (names []string) {
 
 // Beside reports whether the stamp is still beside a file.
 func (s FileStamp) Beside(file string) bool {
+	info, err := os.Stat(s.find(file))
+	return err == nil && info.Size() == 0
+}
+
+func (s FileStamp) find(file string) string {
 	for _, name := range stampsBeside(file) {
 		if found, err := stampOf(name); err == nil && found == s {
-			info, err := os.Stat(name)
-			return err == nil && info.Size() == 0
+			return name
 		}
 	}
-	return false
+	return ""
+}
+
+// Finish does what a process that died in Stamp left undone, so that no earlier version of the file passes for the original.
+func (s FileStamp) Finish(file string) error {
+	if err := SyncDir(filepath.Dir(file)); err != nil || len(stampsBeside(file)) < 2 {
+		return err
+	}
+	return dropStampsBut(file, s.find(file))
 }
 
 // DropStamps makes a file a copy.

@@ -175,8 +175,8 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 		defer release() // no sooner, or a write that hung could land on a later one
 		switch {
 		case slices.Equal(before, after) && !caughtUp:
-			// The last writer may have died between its rename and its sync.
-			return store.SyncDir(filepath.Dir(path))
+			stamp, _ := f.stamp()
+			return stamp.Finish(path)
 		case copied: // which it stays
 			return store.WriteFile(path, after)
 		}

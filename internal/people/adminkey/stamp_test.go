@@ -3,6 +3,8 @@ package adminkey
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 
 	"qmesh/internal/base/store"
@@ -99,5 +101,28 @@ func TestARecordIsRecoveredInOneLogAtATime(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAStampThatAKilledCommandLeftPassesNoBackup(t *testing.T) {
+	k, path := newKey(t)
+	record, nothing := RecordPath(path), func(*safety.Record) error { return nil }
+	must(t, k.Update(wire.Hash{1}, nothing))
+	backup, err := os.ReadFile(record)
+	must(t, err)
+	f, err := decodeRecord(backup)
+	must(t, err)
+	var killed sync.WaitGroup
+	killed.Go(func() {
+		_ = f.writeAfresh(record, func(name string, data []byte) error {
+			defer runtime.Goexit()
+			return store.WriteFile(name, data)
+		})
+	})
+	killed.Wait()
+	must(t, k.Update(wire.Hash{1}, nothing)) // which sends the killed command's vote
+	must(t, os.WriteFile(record, backup, 0o600))
+	if must(t, k.Update(wire.Hash{1}, nothing)); !k.Copied() {
+		t.Error("the backup passes for the original")
 	}
 }

@@ -31,23 +31,37 @@ type stamped struct {
 	Revision uint64          `cbor:"3,keyasint"`
 }
 
+func (d pairingDir) stamped() (stamped, error) {
+	data, err := os.ReadFile(d.file(stampedFile))
+	if err != nil {
+		return stamped{}, err
+	}
+	return wire.DecodeStored[stamped]("this desk's stamp", data, stampedVersion)
+}
+
 // origin says whether a vault is a copy, and whether its stamp is as new as it is. One that was never stamped is taken on trust.
 func (d pairingDir) origin(v vault) (copied, current bool) {
-	data, err := os.ReadFile(d.file(stampedFile))
+	s, err := d.stamped()
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, false
 	}
-	s, damage := wire.DecodeStored[stamped]("this desk's stamp", data, stampedVersion)
-	copied = errors.Join(err, damage) != nil || v.Revision < s.Revision || !s.Stamp.Beside(d.file(vaultFile))
+	copied = err != nil || v.Revision < s.Revision || !s.Stamp.Beside(d.file(vaultFile))
 	return copied, v.Revision == s.Revision
 }
 
 // stamp makes every earlier state of the vault a copy, unless this is one.
 func (d pairingDir) stamp(v vault) error {
-	if copied, current := d.origin(v); copied || current {
+	switch copied, current := d.origin(v); {
+	case copied:
 		return nil
+	case !current:
+		return d.stampAfresh(v)
 	}
-	return d.stampAfresh(v)
+	s, err := d.stamped()
+	if err != nil {
+		return err
+	}
+	return s.Stamp.Finish(d.file(vaultFile))
 }
 
 // stampAfresh makes a vault the original.
