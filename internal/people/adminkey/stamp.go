@@ -10,7 +10,7 @@ import (
 )
 
 // stampMark starts the hash that names a record's stamp. That goes last among the verified hashes.
-// An earlier release's record has none, and is taken on trust.
+// An earlier release's record has none. Nothing tells it from its own backup, so it counts as a copy.
 const stampMark = "\xff\xff\xff\xffvote stamp 1"
 
 // stamp returns the stamp that the record names, if any.
@@ -47,7 +47,7 @@ func (f recordFile) stamped(stamp store.FileStamp) recordFile {
 // copied reports whether the record has been copied or restored to a path, and has been recovered in no log since.
 func (f recordFile) copied(path string) bool {
 	stamp, stamped := f.stamp()
-	return stamped && !stamp.Beside(path)
+	return !stamped || !stamp.Beside(path)
 }
 
 // writeAfresh stores the record with a new stamp, which makes every earlier version a copy.

@@ -32,7 +32,7 @@ func TestARecordKnowsThatItIsACopyUntilItIsRecovered(t *testing.T) {
 			must(t, os.Rename(filepath.Dir(key), moved))
 			return filepath.Join(moved, filepath.Base(key))
 		}},
-		"written by an earlier release": {false, func(t *testing.T, key string, backup []byte) string {
+		"written by an earlier release": {true, func(t *testing.T, key string, backup []byte) string {
 			must(t, os.WriteFile(RecordPath(key), unstamped(t, backup), 0o600))
 			return key
 		}},

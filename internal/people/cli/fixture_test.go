@@ -105,13 +105,13 @@ func writeFixture(t *testing.T, script, version string) {
 	})
 }
 
-// restamp LOG makes the vote records pass for the originals, which is what an upgrade finds. A copy would cast no vote.
+// restamp LOG recovers the vote records, which are copies and would cast no vote.
 func restampRecords(ts *testscript.TestScript, _ bool, args []string) {
 	log, err := hex.DecodeString(args[0])
 	ts.Check(err)
-	stamps, _ := filepath.Glob(ts.MkAbs("*.votes.stamp-*"))
-	for _, stamp := range stamps {
-		path, _, _ := strings.Cut(stamp, ".votes.stamp-")
+	records, _ := filepath.Glob(ts.MkAbs("*.votes"))
+	for _, record := range records {
+		path := strings.TrimSuffix(record, ".votes")
 		key, err := adminkey.Open(path, "", nil)
 		ts.Check(err)
 		_, err = key.Recover(wire.Hash(log), func(*safety.Record) error { return nil })
