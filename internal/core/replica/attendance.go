@@ -36,7 +36,7 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 		return chain.ErrNotAdmin
 	}
 	r.begin(now)
-	e.attended[a.Admin] = true
+	e.attended[a.Admin] = a.Voted
 	r.v.soon()
 	r.finish()
 	return nil
@@ -45,14 +45,13 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 // attendedTip returns a saved entry, with votes of any age, beyond which the admins who have attended show that nothing was sealed.
 // If it changes the admins, they must include one of every quorum of the new admins too.
 func (v *vouching) attendedTip() *chain.Node {
-	l, attended := v.r.ledger, v.endorsement.attended
-	meetsEveryQuorum := func(n *chain.Node) bool { return unheard(n.Roster.Authority(), attended) < n.Roster.Authority().K }
-	if len(attended) < l.Roster().Authority().K || !meetsEveryQuorum(l.Head()) {
+	l := v.r.ledger
+	if len(v.endorsement.attended) < l.Roster().Authority().K {
 		return nil
 	}
-	doubts := v.perhapsSealed(attended)
-	for _, n := range doubts {
-		if _, sealable := l.Ballot(n); sealable && meetsEveryQuorum(n) && v.rival(n, doubts) == nil {
+	doubts := v.doubts(func(chain.Vote) bool { return false })
+	for _, n := range doubts.held {
+		if _, sealable := l.Ballot(n); sealable && doubts.heardEveryQuorum(n) && doubts.endWith(n) {
 			return n
 		}
 	}

@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 )
 
@@ -23,8 +20,8 @@ type endorsement struct {
 	started time.Duration
 	// here holds, by entry, the admins who have voted at this device since then.
 	here map[wire.Hash][]wire.Key
-	// attended holds the admins who have answered the challenge.
-	attended  map[wire.Key]bool
+	// attended holds the admins who have answered the challenge, and the entries that each has voted for.
+	attended  map[wire.Key][]wire.Hash
 	challenge wire.Hash
 	// stored holds the saved entries that were on the disk, which are old whatever their dates.
 	stored []wire.Hash
@@ -39,7 +36,7 @@ type endorsement struct {
 const clocksDiffer = time.Minute
 
 func newEndorsement(l *chain.Ledger, now time.Duration) endorsement {
-	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}, attended: map[wire.Key]bool{}}
+	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}, attended: map[wire.Key][]wire.Hash{}}
 	for _, n := range l.Nodes() {
 		if n.Saved {
 			e.stored = append(e.stored, n.Hash)
@@ -118,60 +115,18 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 
 // endorsing returns the entries that have a quorum of new votes, and no rival.
 func (v *vouching) endorsing(isNew func(chain.Vote) bool) []*chain.Node {
-	doubts := v.perhapsSealed(v.heard(isNew))
+	doubts := v.doubts(isNew)
 	return lists.Filter(v.r.ledger.Nodes(), func(n *chain.Node) bool {
 		if _, sealable := v.r.ledger.Ballot(n); !sealable || slices.Contains(v.endorsement.stored, n.Hash) {
 			return false
 		}
-		return lists.Every(n.Votes, isNew) && (v.reseats(n) || v.rival(n, doubts) == nil)
+		return lists.Every(n.Votes, isNew) && (v.reseats(n) || doubts.endWith(n))
 	})
 }
 
 func (v *vouching) reseats(n *chain.Node) bool {
 	ballot, _ := v.r.ledger.Ballot(n)
 	return ballot.Set != v.r.ledger.Head().Vouchers().ID
-}
-
-// heard returns the admins whose tools have sent all their old votes since the restore.
-func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
-	heard := maps.Clone(v.endorsement.attended)
-	for _, n := range v.r.ledger.Nodes() {
-		for _, vote := range lists.Filter(n.Votes, isNew) {
-			heard[vote.Admin] = true
-		}
-	}
-	return heard
-}
-
-// perhapsSealed returns the entries whose votes make a quorum with the admins who have not been heard, as do those of all their ancestors.
-// Every vote counts, whatever its date: a clock that went back with the disk makes an old one look new.
-func (v *vouching) perhapsSealed(heard map[wire.Key]bool) (entries []*chain.Node) {
-	nodes, never := v.r.ledger.Nodes(), map[wire.Hash]bool{}
-	slices.SortStableFunc(nodes, func(a, b *chain.Node) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
-	absent := unheard(v.r.ledger.Roster().Authority(), heard)
-	for _, n := range nodes {
-		votes := lists.Filter(n.Votes, func(vote chain.Vote) bool { return heard[vote.Admin] })
-		if never[n.Header.Parent] || len(votes)+absent < n.Needs() {
-			never[n.Hash] = true
-		} else {
-			entries = append(entries, n)
-		}
-	}
-	return entries
-}
-
-func unheard(a *roster.Authority, heard map[wire.Key]bool) int {
-	return len(lists.Filter(a.Admins, func(admin roster.Admin) bool { return !heard[admin.Key] }))
-}
-
-// rival returns the last of some entries that sealing n would leave out.
-func (v *vouching) rival(n *chain.Node, entries []*chain.Node) *chain.Node {
-	for _, other := range slices.Backward(entries) {
-		if !v.r.ledger.Extends(n.Ref(), other.Ref()) {
-			return other
-		}
-	}
-	return nil
 }
 
 // unprovenWarnings says what a restored sealer waits for.
@@ -186,14 +141,13 @@ func (v *vouching) unprovenWarnings() []string {
 		warnings[0] = fmt.Sprintf("this voucher waits to hear from %d of the others, and restored ones do not count; if too few have kept their disks, it waits until %s",
 			seal.Witnesses(len(set.Keys), set.Q, true), sign)
 	}
-	for _, n := range l.Nodes() {
-		if v.endorsement.given || !n.Saved || !lists.Every(n.Votes, v.fresh) {
-			continue
-		}
-		if lost := v.rival(n, v.perhapsSealed(v.heard(v.fresh))); lost != nil {
-			return append(warnings, fmt.Sprintf("the admins have signed, but another entry may have been accepted at position %d before the restore; "+
-				"connect a device that holds the newer log, or approve what waits, or have the other admins sign a change here too, or run 'qmesh reseat' here", lost.Header.Position))
-		}
+	doubts := v.doubts(v.fresh)
+	signed := func(n *chain.Node) bool {
+		return n.Saved && (lists.Every(n.Votes, v.fresh) || len(v.endorsement.attended) >= n.Needs())
+	}
+	if entries := lists.Filter(l.Nodes(), signed); len(entries) > 0 && !slices.ContainsFunc(entries, doubts.endWith) {
+		warnings = append(warnings, "the admins have signed, but another entry may have been accepted before the restore; "+
+			"connect a device that holds the newer log, or approve what waits, or have more admins sign here, or run 'qmesh reseat' here")
 	}
 	return warnings
 }

@@ -166,3 +166,28 @@ func TestAdminsWithNothingNewToSignWakeAVoucherByAttending(t *testing.T) {
 	_, _ = attend(admins[5])
 	m.await("it has a lease", 10*time.Second, g.leased)
 }
+
+func TestAVoteThatWasTakenBackMayHaveCountedBeforeARestore(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	admins, lost := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
+	word, _ := chain.SignWithdrawal(m.org.Scope, admins[0], chain.Withdrawal{Serial: 1, Changes: lost.IDs, Through: lost.Header.Slot})
+	g.take(chain.Bundle{Withdrawals: []chain.Withdrawal{word}})
+	g.voteInTurn(m.opener(), g.time().Wall, admins[:5]...)
+	wakes := func(admin wire.Signer, voted ...wire.Hash) bool {
+		challenge, _ := g.Challenge()
+		a, _ := seal.Attend(m.org.Scope, admin, challenge, voted...)
+		if err := g.TakeAttendance(g.time(), a); err != nil {
+			t.Fatal(err)
+		}
+		g.drain()
+		return m.run(time.Minute, g.leased)
+	}
+	if m.run(time.Minute, g.leased) || wakes(admins[0], lost.Hash) {
+		t.Fatal("it has a lease, though the four absent admins may have saved the other entry")
+	}
+	if !wakes(admins[5]) {
+		t.Error("it has no lease, though a sixth admin has shown that they did not")
+	}
+}

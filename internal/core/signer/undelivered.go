@@ -38,3 +38,13 @@ func (s *Session) UndeliveredItems() []Item {
 
 // Behind reports whether this admin has seen a newer accepted entry than the device holds.
 func (s *Session) Behind() bool { return s.rules.Behind() }
+
+// OpenVotes returns the entries that this admin has voted for and that may follow the device's head, with those taken back.
+func (s *Session) OpenVotes() (entries []wire.Hash) {
+	for _, b := range s.rules.Record.Votes {
+		if s.rules.Passes(s.Head, b) {
+			entries = append(entries, b.Vote.Entry)
+		}
+	}
+	return entries
+}

@@ -55,7 +55,7 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash) erro
 			return err
 		}
 	}
-	attendance, err := seal.Attend(s.ledger.Scope(), s.key, challenge)
+	attendance, err := seal.Attend(s.ledger.Scope(), s.key, challenge, session.OpenVotes()...)
 	if err != nil {
 		return err
 	}

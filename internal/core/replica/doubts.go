@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// doubts is what a restored voucher may have sealed and forgotten: any entry whose votes make a quorum with the
+// admins who have not been heard. Votes of every date count, since a clock that went back makes an old one look new.
+type doubts struct {
+	ledger *chain.Ledger
+	// heard holds the admins all of whose old votes are known.
+	heard map[wire.Key]bool
+	// held holds those entries that the ledger has, and unheld says that there may be others.
+	held   []*chain.Node
+	unheld bool
+}
+
+// doubts goes by the admins who have attended, and those who have cast a new vote.
+func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
+	l := v.r.ledger
+	d := doubts{ledger: l, heard: v.heard(isNew)}
+	voters := map[wire.Hash][]wire.Key{}
+	for admin, entries := range v.endorsement.attended {
+		for entry := range lists.Set(entries) {
+			voters[entry] = append(voters[entry], admin)
+		}
+	}
+	absent, nodes, never := d.unheard(l.Head()), l.Nodes(), map[wire.Hash]bool{}
+	for entry, admins := range voters {
+		d.unheld = d.unheld || l.Node(entry) == nil && len(admins)+absent >= l.Roster().Authority().K
+	}
+	slices.SortStableFunc(nodes, func(a, b *chain.Node) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
+	for _, n := range nodes {
+		named := voters[n.Hash]
+		others := lists.Filter(n.Votes, func(vote chain.Vote) bool { return d.heard[vote.Admin] && !slices.Contains(named, vote.Admin) })
+		if never[n.Header.Parent] || len(named)+len(others)+absent < n.Needs() {
+			never[n.Hash] = true
+		} else {
+			d.held = append(d.held, n)
+		}
+	}
+	return d
+}
+
+// heard counts a new vote, because a tool sends its old ones first. It keeps back those that its admin has withdrawn.
+func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
+	l, heard := v.r.ledger, map[wire.Key]bool{}
+	for _, n := range l.Nodes() {
+		for _, vote := range lists.Filter(n.Votes, isNew) {
+			heard[vote.Admin] = true
+		}
+	}
+	for _, w := range l.Withdrawals() {
+		if !w.Renews && w.Through.Compare(l.Head().Header.Slot) > 0 {
+			delete(heard, w.Admin)
+		}
+	}
+	for admin := range v.endorsement.attended {
+		heard[admin] = true
+	}
+	return heard
+}
+
+// unheard counts the admins in office after an entry who have not been heard.
+func (d doubts) unheard(n *chain.Node) int {
+	return len(lists.Filter(n.Roster.Authority().Admins, func(admin roster.Admin) bool { return !d.heard[admin.Key] }))
+}
+
+// heardEveryQuorum reports whether one admin has been heard of every quorum that could follow an entry.
+func (d doubts) heardEveryQuorum(n *chain.Node) bool { return d.unheard(n) < n.Roster.Authority().K }
+
+// endWith reports whether n extends all that may have been sealed.
+func (d doubts) endWith(n *chain.Node) bool {
+	extends := func(other *chain.Node) bool { return d.ledger.Extends(n.Ref(), other.Ref()) }
+	return !d.unheld && d.heardEveryQuorum(d.ledger.Head()) && lists.Every(d.held, extends)
+}
