@@ -131,11 +131,11 @@ func (db *DB) load(patience time.Duration) error {
 // Blank reports whether nothing had ever been committed to the file when it was opened.
 func (db *DB) Blank() bool { return db.blank }
 
-// Rewound reports whether the file has gone back past a commit that this process has read or made.
+// Rewound reports whether the file has gone back past a commit that this process has read or made, or holds one that it has not.
 func (db *DB) Rewound() bool {
 	committed := db.committed.Load() // first, since a commit may be under way
 	turn, err := storedTurn(db.file.opened)
-	return err == nil && turn < committed
+	return err == nil && (turn < committed || turn > max(committed, db.journal.attempted.Load()))
 }
 
 // spoil notes damage that shows while the database is open. No commit follows,

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // A journal is the database's file: a snapshot of every record, and then each batch since.
@@ -23,6 +24,8 @@ type journal struct {
 
 	mu sync.RWMutex
 	index
+	// attempted is the highest turn that this process has begun to write.
+	attempted atomic.Int64
 
 	// The rest belongs to the goroutine that writes.
 	file   file
@@ -134,6 +137,7 @@ func (j *journal) resolve() error {
 func (j *journal) syncHeader() error {
 	next := j.header
 	next.Turn++
+	j.attempted.Store(next.Turn)
 	if err := j.write(next.encode(), (1-j.kept)*page); err != nil {
 		return err
 	}

@@ -224,3 +224,23 @@ func TestNothingIsCommittedOnTopOfABackupThatWasWrittenOverAnOpenDatabase(t *tes
 	}
 	_ = db.Close()
 }
+
+func TestABackupWithMoreCommitsIsNoticedToo(t *testing.T) {
+	open := func(dir string, commits int) *DB {
+		synced := make(chan error, 1)
+		db, err := Open(filepath.Join(dir, DatabaseFile), 0, func(_ uint64, err error) { synced <- err })
+		check(t, err)
+		for range commits {
+			db.Keep(Batch{"key": {1}})
+			check(t, <-synced)
+		}
+		return db
+	}
+	dir, backup := t.TempDir(), t.TempDir()
+	check(t, open(backup, 2).Close())
+	rebuilt := open(dir, 1)
+	defer rebuilt.Close()
+	if overwrite(t, dir, backup, DatabaseFile); !rebuilt.Rewound() {
+		t.Error("it takes the backup for its own file")
+	}
+}
