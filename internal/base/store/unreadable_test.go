@@ -32,7 +32,7 @@ func TestAFailedReadStopsCommitsOnlyUntilItWorks(t *testing.T) {
 	disk := &flakyReader{ReaderAt: db.journal.reader}
 	db.journal.reader = disk
 	db.Keep(Batch{"a": {1}})
-	_ = <-results // only its end matters
+	<-results //nolint:errcheck // only its end matters
 	disk.failing.Store(true)
 	if _, err := db.Get("a"); !errors.Is(err, syscall.EIO) || isDamage(err) {
 		t.Errorf("the read gave %v", err)
