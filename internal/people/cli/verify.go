@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -83,6 +84,7 @@ func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
 			rest := b
 			rest.Log, rest.Past = v.Log, nil
 			_, err = chain.Load(rest, scheme)
+			err = cmp.Or(err, rest.CheckIntact(scheme))
 		}
 	})
 	return v, err

@@ -36,3 +36,27 @@ func TestAHistoryThatIsVerifiedCanBeImported(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageInWhatWaitsFailsTheVerification(t *testing.T) {
+	t.Parallel()
+	o := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	a := new(app)
+	a.Stderr = io.Discard
+	for name, signer := range map[string]func(chain.Bundle) *wire.Key{
+		"a vote":       func(b chain.Bundle) *wire.Key { return &b.Records[len(b.Records)-1].Votes[0].Admin },
+		"an approval":  func(b chain.Bundle) *wire.Key { return &b.Tallies[0].Approvals[0].Admin },
+		"a withdrawal": func(b chain.Bundle) *wire.Key { return &b.Withdrawals[0].Admin },
+	} {
+		b, n := o.Ledger().Export(true), chaintest.Child(o.Head, o.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
+		tally, _ := chain.SignApproval(o.Scope, o.Admins[0], n.IDs[0], chain.Approval{})
+		word, _ := chain.SignWithdrawal(o.Scope, o.Admins[1], chain.Withdrawal{Serial: 1, Changes: n.IDs})
+		b.Records, b.Tallies, b.Withdrawals = append(b.Records, o.Vote(n.Entry, o.Admins[0])), []chain.Tally{tally}, []chain.Withdrawal{word}
+		if _, err := a.audit(b.Encode(), wire.Hash{}); err != nil {
+			t.Fatal(err)
+		}
+		signer(b)[0] ^= 1
+		if _, err := a.audit(b.Encode(), wire.Hash{}); err == nil {
+			t.Errorf("it passes with the key of %s spoiled", name)
+		}
+	}
+}
