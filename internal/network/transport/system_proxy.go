@@ -48,7 +48,7 @@ type webProxy struct {
 	isLocal func(netip.Addr) bool
 
 	mu sync.Mutex
-	// names holds the name that each address was found by, since a proxy's rules go by name.
+	// names holds the name that each address was first found by, since a proxy's rules go by name.
 	names   map[netip.Addr]string
 	standIn map[string]netip.Addr
 	last    netip.Addr
@@ -71,7 +71,7 @@ func newWebProxy(config *httpproxy.Config, logger *slog.Logger) (*webProxy, erro
 
 func (p *webProxy) standsIn(addr netip.Addr) bool { return p.choose != nil && standIns.Contains(addr) }
 
-// resolve gives a stand-in to a name that has no address beyond this network. One that has only a proxy
+// resolve gives a stand-in to a name that has no address of its own beyond this network. One that has only a proxy
 // seldom resolves outside names, or answers them all with the address of a page of its own.
 func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) ([]netip.Addr, error) {
 	if p.choose == nil {
@@ -91,7 +91,8 @@ func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) 
 		clear(p.standIn)
 		p.last = standIns.Addr()
 	}
-	if proxy != nil && lists.Every(addrs, p.isLocal) {
+	useless := func(addr netip.Addr) bool { return p.isLocal(addr) || cmp.Or(p.names[addr.Unmap()], host) != host }
+	if proxy != nil && lists.Every(addrs, useless) {
 		if !p.standIn[host].IsValid() {
 			p.last = p.last.Next()
 			p.standIn[host] = p.last
@@ -99,7 +100,7 @@ func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) 
 		addrs, err = append([]netip.Addr{p.standIn[host]}, addrs...), nil
 	}
 	for _, addr := range addrs {
-		p.names[addr.Unmap()] = host
+		p.names[addr.Unmap()] = cmp.Or(p.names[addr.Unmap()], host)
 	}
 	return addrs, err
 }

@@ -150,3 +150,25 @@ func TestANameThatTheLANAnswersItselfIsStillGivenToTheProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesThatShareABlockPagesAddressAreEachGivenToTheProxy(t *testing.T) {
+	t.Parallel()
+	p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
+	hubs := map[string]netip.Addr{}
+	for _, name := range []string{"a.example", "b.example", "a.example"} {
+		addrs, _ := p.resolve(t.Context(), name, func(context.Context, string, string) ([]netip.Addr, error) {
+			return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+		})
+		hubs[name] = addrs[0]
+	}
+	for name, addr := range hubs {
+		near, far := net.Pipe()
+		go func() {
+			_, _ = p.dial(t.Context(), netip.AddrPortFrom(addr, 443), func(context.Context, string) (net.Conn, error) { return near, nil })
+		}()
+		if r, err := http.ReadRequest(bufio.NewReader(far)); err != nil || r.RequestURI != name+":443" {
+			t.Errorf("for %s the proxy got %v, %v", name, r, err)
+		}
+		far.Close()
+	}
+}
