@@ -74,8 +74,12 @@ func obstructs(item signer.Item, a *roster.Authority) error {
 	if item.Stage != signer.Waiting || item.Reseat || item.Approved || item.Rejected || a.ReseatK()-len(item.Signed) > len(a.Admins)-a.K {
 		return nil
 	}
+	advice := "approve it first, or reject it"
+	if item.Change().Format != 0 { // nobody can approve a switch until the vouchers answer
+		advice = "have its signers reject it, and switch after the reseat"
+	}
 	return withNext(fmt.Errorf("%s waits with %s, and only a reseat that follows it can be signed by any %d admins",
-		item.ID, count(len(item.Signed), "signature"), a.ReseatK()), "approve it first, or reject it")
+		item.ID, count(len(item.Signed), "signature"), a.ReseatK()), "%s", advice)
 }
 
 // checkReseat refuses a reseat while the old vouchers can seal, or if the new ones could not.
