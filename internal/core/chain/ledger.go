@@ -125,7 +125,7 @@ func Load(b Bundle, scheme wire.Scheme) (*Ledger, error) {
 	// What the log has passed by, or its signers have left, may look different to a ledger that takes it in another order.
 	_, err = l.Add(b)
 	harmless := slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrWithdrawn, ErrQuota}, wire.Reason(err))
-	orphaned := wire.Reason(err) == ErrMissing && errors.Is(err, ErrQuota) // what follows an entry that was left out goes too
+	orphaned := wire.Reason(err) == ErrMissing && (errors.Is(err, ErrQuota) || errors.Is(err, ErrRetired)) // what rests on an entry that was left out goes too
 	if err != nil && !harmless && !orphaned {
 		return nil, err
 	}
