@@ -23,11 +23,30 @@ func (s *Session) withLeadingRemovals(changes []*named) []*named {
 			continue
 		}
 		twin := changes[i]
-		if inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made < lead.Made; !inTime {
+		inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made < lead.Made
+		if !inTime && twin.id != lead.id && !s.leads(twin.id, lead.id) {
 			changes[i] = lead
 		}
 	}
 	return changes
+}
+
+// leads reports whether one proposal is queued ahead of some change that is ahead of another. It then serves both their queues.
+func (s *Session) leads(first, second wire.Hash) bool {
+	return slices.ContainsFunc(s.aheadOf(second), func(id wire.Hash) bool { return slices.Contains(s.aheadOf(id), first) })
+}
+
+// aheadOf returns the unsaved changes that come before one in any of its queues.
+func (s *Session) aheadOf(id wire.Hash) (ids []wire.Hash) {
+	for _, n := range s.held[id].holders {
+		if i := slices.Index(n.IDs, id); i >= 0 {
+			ids = append(ids, n.IDs[:i]...)
+			for n = s.Parent(n); n != nil && !n.Saved; n = s.Parent(n) {
+				ids = append(ids, n.IDs...)
+			}
+		}
+	}
+	return ids
 }
 
 // A haul is the removals that an opener carries.
