@@ -125,7 +125,7 @@ func (b *board) undeniableIn(n *chain.Node, id wire.Hash, admins chain.Ref) bool
 	if n.Header.Admins == admins || n.Header.Reseat || b.Void(&n.Header) {
 		return false
 	}
-	return slices.Contains(n.IDs, id) && !b.held[id].removal && !b.Disowned(id)
+	return slices.Contains(n.IDs, id) && !b.Disowned(id)
 }
 
 // behind returns the entries of an admin's own queue to which it may go back (A1).

@@ -225,8 +225,14 @@ func (q *quarrel) finale() int {
 		}
 		admin := 1 + present[commands%len(present)]
 		s := q.begin(admin, q.mesh)
-		for _, item := range lists.Filter(s.Survey().Waiting, func(item signer.Item) bool { return slices.Contains(goals, item.ID) }) {
-			q.followAdvice(s, admin, item, present, verdicts)
+		waiting := s.Survey().Waiting
+		outvoted := slices.ContainsFunc(waiting, signer.Item.StillBacked)
+		for _, item := range waiting {
+			if item.StillBacked() {
+				q.say(s, admin, item, false)
+			} else if !outvoted && slices.Contains(goals, item.ID) {
+				q.followAdvice(s, admin, item, present, verdicts)
+			}
 		}
 		_ = q.finish(s, q.mesh, signer.Options{})
 		q.observe(q.mesh)

@@ -31,6 +31,7 @@ type Record = safety.Record
 // The refusals that callers explain to an admin. Package safety has the rest.
 const (
 	ErrBehind        = safety.ErrBehind
+	ErrMayBeSaved    = safety.ErrMayBeSaved
 	ErrUndroppable   = safety.ErrUndroppable
 	ErrUnsealed      = safety.ErrUnsealed
 	ErrRetiring      = safety.ErrRetiring

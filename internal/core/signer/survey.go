@@ -86,6 +86,7 @@ type Item struct {
 	queued            bool // it has its quorum, and waits only for what is ahead
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
+	stillBacked       bool
 }
 
 // An OrderCount is the progress of a removal order.
@@ -181,6 +182,7 @@ func (s *Session) Survey() Situation {
 				item.Next = approving(s.IDs(*item)...)
 			}
 		}
+		s.showStillBacked(s.surveyed)
 	}
 	sit := *s.surveyed
 	sit.Waiting = slices.Clone(sit.Waiting)

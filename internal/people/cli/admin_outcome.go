@@ -18,6 +18,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
 	signer.ErrFrozen:        "see 'qmesh pending'",
 	signer.ErrUndroppable:   "a quorum must approve or reject it",
+	signer.ErrMayBeSaved:    "run this again once that site is back or more admins have rejected it; if you reject it too, later changes may be logged ahead of it",
 	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
 	signer.ErrRetiring:      "ask the other admins",
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",

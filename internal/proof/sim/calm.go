@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
 )
 
 const (
@@ -219,6 +221,14 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		}
 		return signer.Options{}
 	})
+	if backed, ok := errors.AsType[*safety.StillBacked](held); ok { // the tool's advice, since the absent admins may never return
+		a.run(at, func(s *signer.Session) {
+			sit := s.Survey()
+			for _, item := range filter(slices.Concat(sit.Waiting, sit.Abandoned), func(item signer.Item) bool { return item.ID == backed.ID }) {
+				s.Reject(item)
+			}
+		})
+	}
 	if wire.Reason(held) != signer.ErrUndroppable {
 		return
 	}

@@ -61,14 +61,15 @@ func (o *oracle) open(e *entry) bool {
 }
 
 // checkInTime judges a bar by what each signer's tool had really read, and not by what its signature says.
-func (o *oracle) checkInTime(key wire.Key, who string) {
+// The party's head may be newer than the oracle's: one step can accept a lower quorum, and complete an order under it.
+func (o *oracle) checkInTime(head *entry, key wire.Key, who string) {
 	inTime := func(e *entry) bool {
 		a := e.roster.Authority()
 		return len(filter(a.Admins, func(admin roster.Admin) bool {
 			return slices.ContainsFunc(o.signatures[key], func(s *signature) bool { return s.admin == admin.Key && s.seenAdmins <= e.AdminsEntry().Position })
 		})) >= a.K
 	}
-	if !o.w.plans.disaster && !slices.ContainsFunc(o.chain, inTime) {
+	if !o.w.plans.disaster && !slices.ContainsFunc(o.chain, inTime) && !inTime(head) {
 		o.w.fail(InTime, "%s bars %s, though every quorum has a signer who had seen it replaced", who, o.w.names[key])
 	}
 }

@@ -349,7 +349,7 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 }
 
 // outlivesItsDisk reports whether a change is owed even if the only disk that shows it saved is gone.
-// That rests on honest denials, and admins who reject a change ask for none.
+// That rests on honest denials, and voters who all take a change back ask for none.
 func (o *oracle) outlivesItsDisk(e *entry, c *roster.Change) bool {
-	return !o.suspects() && !o.takenBackIn(e, c)
+	return !o.suspects() && !o.passedByWithdrawal(e, c)
 }

@@ -262,6 +262,11 @@ func (d *debate) wasSaved(ids []wire.Hash) bool {
 // verdict on each obstacle that the admins do not mean to pass, or else approves the goals.
 func (d *debate) follow(a *admin, s *signer.Session, goals []string, verdict bool, passes func(signer.Obstacle) bool) {
 	sit := s.Survey()
+	if outvoted := filter(sit.Waiting, signer.Item.StillBacked); len(outvoted) > 0 {
+		d.seen["rejections by an outvoted backer"]++
+		d.answer(a, s, false, outvoted...)
+		return
+	}
 	items := filter(sit.Waiting, func(item signer.Item) bool { return slices.Contains(goals, item.ID) })
 	var named []string
 	for _, item := range items {

@@ -148,6 +148,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestSeedsThatOnceReordered(t *testing.T) {
 	for seed, cause := range map[uint64]string{
 		1090005908:       "an admin rejected a change that it had seen saved",
+		Landing + 436983: "a voter who had not rejected a change helped to pass it",
+		7109444:          "the same happened, and the rejecter's own vote was out of sight",
+		7112996:          "new admins denied a removal that the old ones had saved",
+		7116260:          "an opener carried the later of two proposals of a removal",
 		Landing + 146733: "a tool saved a rejected change with a vote that it had seen withdrawn",
 	} {
 		if r := Run(seed, nil); r.Failure != nil {
@@ -158,6 +162,7 @@ func TestSeedsThatOnceReordered(t *testing.T) {
 
 func TestSeedsThatOnceStalled(t *testing.T) {
 	for seed, cause := range map[uint64]string{
+		7128126:          "an export held approvals of a change whose voters had all retired",
 		90008201:         "a decided change may have landed in history that was lost",
 		Landing + 96:     "earlier admins judged the change in the way",
 		Landing + 156227: "an outvoted admin was shown what a lower quorum cuts off",

@@ -189,7 +189,7 @@ func (o *oracle) heardNo(l *chain.Ledger, table map[opinion]chain.Withdrawal, ad
 func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who string) {
 	if !o.timely[key] {
 		o.timely[key] = true
-		o.checkInTime(key, who)
+		o.checkInTime(o.entries[l.Head().Hash], key, who)
 	}
 	if o.whole[key] {
 		return

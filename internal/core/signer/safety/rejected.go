@@ -1,7 +1,9 @@
 package safety
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -98,6 +100,53 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	}
 	return s.Disowned(id) && (c.OnlyRemoves() || s.approved[id] == nil)
 }
+
+// StandsBy reports whether the admin still backs a change in an entry that its vote may be saving out of sight.
+// A rejecter's vote may be there too, unless its word shows that it had cast none so late.
+func (s *Signer) StandsBy(c *roster.Change, id wire.Hash, in *chain.Header) bool {
+	if c.OnlyRemoves() || c.IsCancellation() || !slices.Contains(s.Backers(c, id), s.Self) {
+		return false
+	}
+	unsigned := lists.Filter(s.Ledger.WithdrawalsFor(wire.Key(id)), func(w chain.Withdrawal) bool {
+		return !w.Renews && Above(in.Slot, w.Through) && !slices.Contains(s.Signers(id), w.Admin)
+	})
+	a := s.Head.Roster.Authority()
+	return in.Admins != s.Head.AdminsEntry() || len(a.Admins)-len(unsigned) >= a.K
+}
+
+// checkAbandoned refuses to leave out, with no denials, a change that the admin has voted for and may not give up (A4).
+func (s *Signer) checkAbandoned(c *roster.Change, id wire.Hash, in *chain.Header) error {
+	if !s.Abandons(c, id) {
+		return Undroppable(c)
+	}
+	if !s.StandsBy(c, id, in) {
+		return nil
+	}
+	refusal, spoken := &StillBacked{ID: id.Short()}, slices.Concat(s.Signers(id), s.Rejecters(c, id))
+	for _, admin := range s.Head.Roster.Authority().Admins {
+		if !slices.Contains(spoken, admin.Key) {
+			refusal.Silent = append(refusal.Silent, admin.Name)
+		}
+	}
+	slices.Sort(refusal.Silent)
+	return refusal
+}
+
+// StillBacked is the ErrMayBeSaved of one change. Silent names the admins who have neither signed nor rejected it here.
+type StillBacked struct {
+	ID     string
+	Silent []string
+}
+
+func (e *StillBacked) Error() string {
+	text := fmt.Sprintf("%v: a quorum has rejected change %s, but your vote may have saved it at a site that is cut off", ErrMayBeSaved, e.ID)
+	if len(e.Silent) > 0 {
+		text += ", and there is no word on it from " + strings.Join(e.Silent, ", ")
+	}
+	return text
+}
+
+func (e *StillBacked) Unwrap() error { return ErrMayBeSaved }
 
 // Rejecters returns the admins whose last word is against a change.
 func (v *View) Rejecters(c *roster.Change, id wire.Hash) []wire.Key {

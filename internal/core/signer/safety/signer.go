@@ -34,6 +34,7 @@ const (
 	ErrNotUpward     wire.Refusal = "already-voted"
 	ErrOutOfOrder    wire.Refusal = "out-of-order"
 	ErrUnaccounted   wire.Refusal = "unaccounted"
+	ErrMayBeSaved    wire.Refusal = "may-be-saved"
 	ErrUndroppable   wire.Refusal = "undroppable"
 	ErrUnsealed      wire.Refusal = "awaiting-seal"
 	ErrHandover      wire.Refusal = "strands-a-removal"

@@ -165,11 +165,15 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
 			kept = kept || slices.Contains(deferred, id) || s.awaitsItsStep(c, change, id)
 			// Denials by later admins prove nothing about a quorum of earlier ones.
-			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
+			deniable := !saved && h.Admins == c.Header.Admins
+			denied := deniable && slices.Contains(c.Header.Drops, id)
 			// A removal's order bites anyway, and is logged next.
-			ordered := change.OnlyRemoves() && (!saved || lists.Every(change.Remove, gone))
-			if !kept && !ordered && (saved || !denied) && !s.Abandons(change, id) {
-				return Undroppable(change)
+			ordered := change.OnlyRemoves() && (deniable || lists.Every(change.Remove, gone))
+			if kept || ordered || denied {
+				continue
+			}
+			if err := s.checkAbandoned(change, id, h); err != nil {
+				return err
 			}
 		}
 	}
