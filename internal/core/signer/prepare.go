@@ -181,7 +181,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return fmt.Errorf("%w: that is already so", ErrNoEffect)
 	case !c.OnlyRemoves() && !s.unblocks(p) && s.backlog()+len(wire.Encode(c)) > maxBacklog:
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
-	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
+	case len(c.DropAdmins) > 0 && s.quorumToKeep(now) > len(now.Admins):
 		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
 	case p.Reseat:
 		return nil
@@ -203,6 +203,14 @@ func (s *Session) checkProposable(p Proposal) error {
 		return nil
 	}
 	return fmt.Errorf("%w: a log in format %d takes only removals until it is switched", roster.ErrOldFormat, format)
+}
+
+// quorumToKeep returns how many admins a retirement must leave. A quorum that is only proposed does not hold up a thaw.
+func (s *Session) quorumToKeep(after *roster.Authority) int {
+	if s.Frozen {
+		return min(after.WantK, s.Tip.Roster.Authority().WantK)
+	}
+	return after.WantK
 }
 
 // unblocks reports whether a proposal is a reseat or a thaw, for which all else may be waiting.

@@ -122,3 +122,17 @@ func TestAThawLeavesASavedRetirementThatItHasNoRoomForToTheNextEntry(t *testing.
 		t.Fatalf("%d admins serve\n%s", n, w)
 	}
 }
+
+func TestAWaitingQuorumDoesNotHoldUpAThaw(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	w.propose(1, w.mesh, roster.Change{Quorum: new(5)})
+	desk := w.mesh.Clone()
+	w.propose(5, w.mesh, w.add("one"))
+	w.records[5] = nil
+	w.propose(5, desk, w.add("other"))
+	w.sync(desk)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.retiring(5)), 2, 3, 4)
+	if w.routine(2, 3, 4); w.mesh.Frozen() || len(w.mesh.Roster().Authority().Admins) != 4 {
+		t.Fatalf("the thaw did not land\n%s", w)
+	}
+}
