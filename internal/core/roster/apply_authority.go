@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,14 @@ func (d *draft) changeVouchers(c *Change) error {
 			return err
 		}
 	}
+	if d.Format() < MergeFormat { // whose notes are part of stored entries
+		return d.changeM(c)
+	}
+	d.note("vouchers", Change{M: cmp.Or(c.M, new(d.authority.WantM))}, d.changeM(c)) // the rest is done whatever becomes of this
+	return nil
+}
+
+func (d *draft) changeM(c *Change) error {
 	if c.M != nil {
 		if *c.M < 0 || *c.M > len(d.authority.Vouchers) {
 			return fmt.Errorf("%w: M is %d, with %d vouchers", ErrLockout, *c.M, len(d.authority.Vouchers))

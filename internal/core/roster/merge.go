@@ -351,8 +351,10 @@ func (m *merge) authority(c *Change) {
 	c.Suffix, lost.Suffix = strictest(m.on(suffixTopic), c.Suffix, m.Suffix(), strings.Compare, func(p *Change) string { return p.Suffix })
 	c.Quarantine, lost.Quarantine = strictest(m.on(quarantineTopic), c.Quarantine, new(m.Quarantine()),
 		func(a, b *Quarantine) int { return a.Compare(*b) }, func(p *Change) *Quarantine { return p.Quarantine })
-	c.M, lost.M = strictest(m.on(mTopic), c.M, &now.WantM, func(a, b *int) int { return m.rankM(*b) - m.rankM(*a) }, func(p *Change) *int { return p.M })
-	c.Quorum, lost.Quorum = strictest(m.on(quorumTopic), c.Quorum, &now.WantK, func(a, b *int) int { return cmp.Compare(*b, *a) }, func(p *Change) *int { return p.Quorum })
+	c.M, lost.M = strictest(m.on(mTopic), c.M, &now.WantM, func(a, b *int) int { return m.rankM(*b) - m.rankM(*a) },
+		func(p *Change) *int { return m.attainable(p.M, now.WantM, len(now.Vouchers)) })
+	c.Quorum, lost.Quorum = strictest(m.on(quorumTopic), c.Quorum, &now.WantK, func(a, b *int) int { return cmp.Compare(*b, *a) },
+		func(p *Change) *int { return m.attainable(p.Quorum, now.WantK, len(now.Admins)) })
 	if lost.Quorum != nil && c.Quorum != nil && *c.Quorum == now.WantK {
 		c.Quorum = nil // so that it cannot stop the change's own retirements
 	}
@@ -369,6 +371,14 @@ func (d *draft) rankM(m int) int {
 	byDefault := d.authority
 	byDefault.WantM = 0
 	return 2*byDefault.M() - 1
+}
+
+// attainable returns a rival's threshold, or nil if that was void because there are too few to meet it.
+func (m *merge) attainable(threshold *int, inForce, among int) *int {
+	if m.Format() >= MergeFormat && threshold != nil && *threshold > among && *threshold != inForce {
+		return nil
+	}
+	return threshold
 }
 
 // strictest returns the value that a setting takes: the first in some order among a

@@ -116,10 +116,16 @@ func (d *draft) release(edit MemberEdit) error {
 }
 
 // CheckReopening refuses a change that would hand a removed gateway's subnet to one that has the same numbers already, as
-// another clinic's has, without saying so. Applying it does, so whoever proposes a change must ask first.
+// another clinic's has, or to an address range, without saying so. Applying it does, so whoever proposes a change must ask first.
 func (r *Roster) CheckReopening(c Change) error {
 	if len(r.Vacancies()) == 0 {
 		return nil
+	}
+	for _, v := range r.Vacancies() {
+		if !v.Released && slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.Range.Overlaps(v.Subnet) }) {
+			return fmt.Errorf("%w: the range overlaps %s, which is closed since %s was removed: choose another, or first release it with 'qmesh route remove %[3]s %[2]s'",
+				ErrTaken, v.Subnet, r.Label(v.Gateway))
+		}
 	}
 	after, _ := r.Apply(c)
 	for _, m := range after.Routers() {
