@@ -97,6 +97,36 @@ The five hold the same signatures in both. They must land Y alone, which overtak
 So `in-order` stays stricter than rule A4. Of the next 48,000 landing runs, nine logged a change late and were excused, because its signers among those who went ahead had taken it back.
 One more, seed 4000436983, is the history above and breaks the check. The check was kept as it is, since two of the three seeds that broke it had a bug behind them.
 
+### A second attempt
+
+An independent tester (a model) showed that history on daemons, and ten of 52,754 fresh runs failed.
+
+| seeds | cause |
+|---|---|
+| 7112996 | [New admins denied a removal that the old ones had saved](bugs/new-admins-pass-a-saved-removal.md) |
+| 7116260 | [An opener carried the wrong one of two proposals](bugs/opener-carries-the-later-proposal-of-a-removal.md) |
+| 7128126 | [An export was refused for a harmless gap](bugs/tool-cannot-read-an-export-after-a-retirement.md) |
+| 23007127990 | The check was wrong. One step accepted a quorum of one and completed an order under it, and `in-time` judged the order before it had heard of that quorum |
+| 7109444, 1007122504, 1007122876, 1007123832 | [A voter passed a change that it still backed](bugs/voter-passes-a-saved-change-that-it-backs.md). We read only part of these traces. Each passes with the rule below |
+| 2007111280, 9007127467 | Not traced. Earlier fixes had already changed their runs |
+
+We then built four rules, and gave each the 1,500 landing seeds from 4000500000.
+
+| a rejected change is passed | stalled | took 3 or 4 commands | verdict |
+|---|---|---|---|
+| by anyone, as before | 0 | 2 | It reorders |
+| only on n−k+1 denials | 204 | 1 | It keeps the order. But in one run in seven the quorum that is present cannot go on without making a change that it has rejected. With a bare quorum, one typo does that |
+| not by a backer, while its known voters and the silent admins are a quorum | 0 | 7 | Seeds 7109444 and 1007122504 still fail. A rejecter's own vote can be out of sight |
+| never by a backer | 0 | 10 | The seeds pass. But every outvoted proposer must reject its own change before it can vote again |
+| **not by a backer, unless n−k+1 rejections show that their admins had not voted** | 0 | 21 | Kept. Each rejection already names the slot of its admin's last vote |
+
+In the last row an outvoted admin rejects as soon as the tool shows the change, and in the two before only after a refusal.
+
+The earlier table turned such a rule down, since the backer can reject the change too, and the log then ends in the same order. That is still so, and the fault is still open there.
+What has changed is the default. The tool waits, and names the admins who may hold the change. It is passed only when each of its voters who goes ahead has taken its vote back.
+
+The simulator excuses just that, now in `never-lost` as well as `in-order`. The second row shows what it would take to do without the excuse. Option B was not built, because it gives up five commands for every uncontested change.
+
 ## An admin who hides what it lists
 
 Its opener lists a chain that has two changes the other way round, and it shows that chain when one more vote would do. The rest then refuse the opener.
