@@ -23,10 +23,14 @@ type Claim struct {
 // A reply to the partner also has the sender's wall clock as Stamp, and the ceiling of its wg.Stamps as Newest.
 const NeedsLead = 1
 
-// Limits on one handover, which then fits an envelope whichever of the three it holds.
+// WantsSite is the Index of a lead query from a partner that can read Handover.Site.
+const WantsSite = 1
+
+// Limits on one handover, which then fits an envelope whichever of these, or the keys, it holds.
 const (
-	MaxHandedPhones = 16
-	MaxHandedNotes  = 16
+	MaxHandedNeighbours = 16
+	MaxHandedPhones     = 16
+	MaxHandedNotes      = 16
 )
 
 // A Handover passes only between the two members of a pair. It holds what one needs to take over from the other.
@@ -42,6 +46,13 @@ type Handover struct {
 	Batch  uint64           `cbor:"5,keyasint,omitempty"`
 	Phones []Phone          `cbor:"6,keyasint,omitempty"`
 	Notes  []policy.Opening `cbor:"7,keyasint,omitempty"`
+	Site   Site             `cbor:"8,keyasint,omitzero"`
+}
+
+// A Site is what one member of a pair finds around it.
+type Site struct {
+	// Neighbours are the MACs of some machines that have just answered on the pair's LANs.
+	Neighbours map[netip.Addr]string `cbor:"1,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

@@ -12,11 +12,15 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
 // lookEvery is how often a member notes its landmarks, or asks for them.
 const lookEvery = time.Second
+
+// introduceFor is how long after its last answer the partner is told of a machine.
+const introduceFor = time.Minute
 
 // arming decides whether a member of a pair may carry anything, which it may only at home. The gateway that the pair began with
 // starts there. Any other member is away until the leader has proved that both are on one LAN, and a standby also needs the phones' keys.
@@ -36,6 +40,8 @@ type arming struct {
 	links      []link
 	recognised bool
 	looked     time.Duration
+	// untold have just answered, and the partner has yet to hear of them. introduced are those that it has told of.
+	untold, introduced Landmarks
 	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present links.
 	keyed, proved wire.Key
 }
@@ -54,7 +60,7 @@ type prover interface {
 }
 
 func newArming(dir string, phones Phones, arp Neighbourhood) *arming {
-	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir)}
+	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir), untold: Landmarks{}, introduced: Landmarks{}}
 	a.saver = store.NewSaver(a.save)
 	a.recognised = len(a.landmarks) == 0
 	return a
@@ -204,7 +210,10 @@ func (a *arming) homeLinks() []link {
 }
 
 // learn notes the machines that have answered. The rest of the ARP table may be left from another LAN, and is asked.
+// So are those that the partner has heard, since an idle member talks to nobody else.
 func (a *arming) learn(m members, now time.Duration) {
+	defer clear(a.introduced)
+	clear(a.untold)
 	for _, l := range a.homeLinks() {
 		heard := a.arp.Heard(l.Assigned, now-l.since).without(m.gateway.Shared)
 		if next := a.landmarks.with(l.Prefix, heard); !maps.Equal(next, a.landmarks) {
@@ -212,7 +221,32 @@ func (a *arming) learn(m members, now time.Duration) {
 			a.saver.Save()
 		}
 		a.arp.Ask(l.Assigned, a.landmarks.lacks(l.Prefix, a.arp.Heard(l.Assigned, ever).without(m.gateway.Shared)))
+		a.arp.Ask(l.Assigned, a.landmarks.lacks(l.Prefix, a.introduced.without([]netip.Addr{l.Addr()})))
+		maps.Copy(a.untold, a.arp.Heard(l.Assigned, introduceFor).without(m.gateway.Shared))
 	}
+}
+
+// introductions returns as many of the machines that have just answered as a handover holds.
+func (a *arming) introductions() Landmarks {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.untold) == 0 {
+		return nil
+	}
+	some := Landmarks{}
+	for host, mac := range a.untold {
+		if len(some) < envelope.MaxHandedNeighbours {
+			some[host] = mac
+			delete(a.untold, host)
+		}
+	}
+	return some
+}
+
+func (a *arming) meet(introduced Landmarks) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.Copy(a.introduced, introduced)
 }
 
 func guess(m members, b Berth) onlink.Guess {

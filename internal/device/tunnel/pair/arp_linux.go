@@ -42,6 +42,9 @@ func (ARP) Heard(on Assigned, within time.Duration) Landmarks {
 
 // Ask implements Neighbourhood. A daemon with no privileges can prompt ARP only by an empty datagram, and the kernel then takes its time.
 func (ARP) Ask(on Assigned, hosts []netip.Addr) {
+	if len(hosts) == 0 {
+		return
+	}
 	table := arpTable(on)
 	for _, host := range hosts {
 		request := netlink.Neigh{LinkIndex: on.Index, IP: host.AsSlice(), Flags: netlink.NTF_USE}

@@ -129,6 +129,17 @@ func TestAnAnswerFromBeforeTheStartIsNoSignOfHome(t *testing.T) {
 	w.refuses(w.spare)
 }
 
+func TestAnIdleStandbyLearnsTheLeadersLandmarks(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.first.Ask(Assigned{}, []netip.Addr{scanner.Next()})
+	w.run(5 * time.Second)
+	w.spare.off = scanner
+	w.powerCut()
+	w.leads(w.spare, 2)
+}
+
 func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
 	w := newWorld(t)
 	w.addLAN(shared, sharedOnSecond)

@@ -143,6 +143,10 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) boot(n *node) {
 	send := func(to wire.Key, m envelope.Message) {
+		m, err := envelope.Decode(m.Encode())
+		if err != nil {
+			w.t.Fatal(err)
+		}
 		peer := w.nodes()[to[0]-1]
 		switch {
 		case n.cut || peer.cut || peer.view.IsBarred(n.view.Self):
@@ -398,7 +402,12 @@ func TestAReplayedClaimMovesNothing(t *testing.T) {
 func TestTheLargestHandoversFit(t *testing.T) {
 	w := unproved(t)
 	phone := envelope.Phone{Addr: scanner, At: netip.AddrPortFrom(scanner, 65535)}
+	neighbours := Landmarks{}
+	for host := scanner; len(neighbours) < envelope.MaxHandedNeighbours; host = host.Next() {
+		neighbours[host] = "02:00:00:00:00:01"
+	}
 	for _, h := range []envelope.Handover{
+		{Site: envelope.Site{Neighbours: neighbours}},
 		{Keys: sealKeys(slices.Repeat(w.first.keys, store.MaxFormerKeys+1), w.first.seat.members)},
 		{Phones: slices.Repeat([]envelope.Phone{phone}, envelope.MaxHandedPhones)},
 		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},

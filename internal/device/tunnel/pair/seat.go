@@ -315,6 +315,7 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 
 func (s *Seat) query(now time.Duration) envelope.Message {
 	query := s.nonce.query(now)
+	query.Index = envelope.WantsSite
 	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.standing.standby && s.arming.wantsKeys(s.gateway.Key), Batch: s.told.Batch}
 	return query
 }
@@ -368,7 +369,17 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 		h = s.mirror.next(s.cfg, query, now)
 	}
 	h.Ready, h.Port = s.ready(now), s.cfg.Port
+	if query.Index == envelope.WantsSite {
+		h.Site = s.site(h.Keys == nil && h.Batch == 0)
+	}
 	return h
+}
+
+func (s *Seat) site(room bool) (site envelope.Site) {
+	if room {
+		site.Neighbours = s.arming.introductions()
+	}
+	return site
 }
 
 // Reply takes a member's answer to a query.
@@ -387,6 +398,7 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 		s.mirror.take(s.cfg, h)
 	}
 	s.told, s.partnerNeedsLead = h, reply.Index == envelope.NeedsLead
+	s.arming.meet(h.Site.Neighbours)
 	s.cfg.Stamps.Raise(int64(reply.Newest))
 	if reply.Claim.Leads { // it may call a phone, and die before it has said so
 		s.cfg.Stamps.Pass(time.Unix(0, reply.Stamp).Add(silentAfter))
