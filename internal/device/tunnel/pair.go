@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/pair"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 	"qmesh/internal/network/transport"
 )
 
@@ -19,11 +20,15 @@ func (t *Tunnel) attachToPairs() {
 	cfg := pair.Config{
 		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
 		ARP: pair.ARP{}, Forwards: func() bool { return t.host == nil || t.host.Forwards() }, Advertised: t.cfg.Advertised,
-		Strayed: t.strayed, Stamps: t.stamps,
+		Strayed: t.strayed, Stamps: t.stamps, ReachesAfar: func(wire.Key) bool { return false },
 		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 	}
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
 		cfg.AnswerFrom = mux.AnswerFrom
+		cfg.ReachesAfar = func(key wire.Key) bool {
+			kind := mux.Route(key).Kind
+			return kind == route.Direct || kind == route.TCP
+		}
 	}
 	t.seat, t.finder = pair.NewSeat(cfg), pair.NewFinder(t.filter, send)
 	t.running.Go(func() { t.seat.Run(t.ctx) })

@@ -53,6 +53,8 @@ type Handover struct {
 type Site struct {
 	// Neighbours are the MACs of some machines that have just answered on the pair's LANs.
 	Neighbours map[netip.Addr]string `cbor:"1,keyasint,omitempty"`
+	// ReachesHub is true if it reaches a voucher at another site with no member's help.
+	ReachesHub bool `cbor:"2,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

@@ -244,6 +244,20 @@ func TestOnlyAHubBehindAForwardedPortTakesTheLeadBack(t *testing.T) {
 	w.leads(w.first, 3)
 }
 
+func TestAHubTakesTheLeadBackOnlyWithItsUplink(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.change(vouch(w.far))
+	w.drill()
+	w.first.advertised, w.first.noUplink = true, true
+	w.boot(w.first)
+	w.run(time.Minute)
+	w.leads(w.spare, 2)
+	w.first.noUplink = false
+	w.run(reclaimAfter)
+	w.leads(w.first, 3)
+}
+
 func TestAStandbyDatesItsCallsAfterAFastGateways(t *testing.T) {
 	w := newWorld(t)
 	w.first.seat.cfg.Stamps.Pass(time.Now().Add(time.Hour))

@@ -58,7 +58,7 @@ type node struct {
 	// dir is its state directory, if it has one.
 	dir string
 	// second is true while it is on the pair's second LAN.
-	second, advertised, noForwarding bool
+	second, advertised, noForwarding, noUplink bool
 	// arp is its ARP table, and off a machine that does not answer it.
 	arp      Landmarks
 	answered map[netip.Addr]time.Duration
@@ -174,6 +174,7 @@ func (w *world) boot(n *node) {
 	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
 		Filter: n.filter, Send: send, Phones: n, Received: func() uint64 { return n.received },
 		Dir: n.dir, ARP: n, Forwards: func() bool { return !n.noForwarding }, Advertised: n.advertised, Strayed: func() {}, Stamps: wg.NewStamps(0, func() {}),
+		ReachesAfar: func(wire.Key) bool { return !n.noUplink },
 		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.seat.arming.asker = w

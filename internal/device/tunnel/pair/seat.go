@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	Forwards func() bool
 	// Advertised is true if the owner has given an address at which other sites reach this device.
 	Advertised bool
+	// ReachesAfar reports whether a member is reached beyond the LAN, and through no other.
+	ReachesAfar func(wire.Key) bool
 	// Strayed follows each change of Seat.Astray.
 	Strayed func()
 	Stamps  *wg.Stamps
@@ -68,6 +71,8 @@ type Seat struct {
 	// muteAt is the reading of clock.Time.Boot from which Mute is true, or 0 for never.
 	muteAt atomic.Int64
 	unsure atomic.Bool
+	// lookedAfar belongs to Run.
+	lookedAfar time.Duration
 
 	mu sync.Mutex
 	members
@@ -81,7 +86,7 @@ type Seat struct {
 	partnerNeedsLead bool
 	mirror           mirror
 	// deaf is what package failover last said.
-	deaf, forwards bool
+	deaf, forwards, reachesHub bool
 	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders,
 	// and polledSince when it began to. unready is when this member last led, or could not have.
 	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
@@ -204,6 +209,7 @@ func (s *Seat) tick() (seated bool) {
 	}
 	found, forwards := survey(m.gateway, s.cfg.Assignments(), s.cfg.IsHome), s.cfg.Forwards()
 	v, now := s.cfg.View(), s.cfg.Clock.Now()
+	s.lookAfar(v, m, now.Boot)
 	s.mu.Lock()
 	s.members, s.lan, s.forwards = m, found, forwards
 	woke := s.ticked == 0 || now.Boot-s.ticked >= silentAfter
@@ -239,6 +245,18 @@ func (s *Seat) tick() (seated bool) {
 		effect()
 	}
 	return true
+}
+
+func (s *Seat) lookAfar(v *view.View, m members, now time.Duration) {
+	if now-s.lookedAfar < lookEvery {
+		return
+	}
+	reaches := slices.ContainsFunc(v.Roster.Authority().Vouchers, func(key wire.Key) bool {
+		return (m.partner == nil || key != m.partner.Key) && key != v.Self && s.cfg.ReachesAfar(key)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lookedAfar, s.reachesHub = now, reaches
 }
 
 // fit reports whether this member should lead. One that is not yields to a partner that is, so a fault that both have moves nothing.
@@ -277,7 +295,8 @@ const reclaimAfter = 10 * time.Second
 // needsLead reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
 func (s *Seat) needsLead(now time.Duration) bool {
 	forwarded := s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
-	return forwarded && !s.standing.standby && now-s.unready >= reclaimAfter
+	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
+	return forwarded && !cutOff && !s.standing.standby && now-s.unready >= reclaimAfter
 }
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
@@ -376,6 +395,7 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
+	site.ReachesHub = s.reachesHub
 	if room {
 		site.Neighbours = s.arming.introductions()
 	}
