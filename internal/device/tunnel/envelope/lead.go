@@ -55,6 +55,8 @@ type Site struct {
 	Neighbours map[netip.Addr]string `cbor:"1,keyasint,omitempty"`
 	// ReachesHub is true if it reaches a voucher at another site with no member's help.
 	ReachesHub bool `cbor:"2,keyasint,omitempty"`
+	// LANs counts the routed ones that it is on, with a shared address or without.
+	LANs int `cbor:"3,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

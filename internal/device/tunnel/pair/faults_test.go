@@ -151,6 +151,18 @@ func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
 	w.leads(w.spare, 2)
 }
 
+func TestALeaderYieldsForALANWithNoSharedAddress(t *testing.T) {
+	w := newWorld(t)
+	w.addLAN(shared)
+	w.leads(w.first, 1)
+	w.first.second = false
+	w.run(3 * time.Second)
+	w.leads(w.spare, 2)
+	w.first.second = true
+	w.run(time.Minute)
+	w.leads(w.spare, 2)
+}
+
 func TestAMachineThatCannotForwardIsNotReadyAndYields(t *testing.T) {
 	w := newWorld(t)
 	w.first.noForwarding = true

@@ -54,6 +54,14 @@ type lan struct {
 	public bool
 }
 
+func (l lan) count() int {
+	distinct := map[netip.Prefix]bool{}
+	for _, a := range l.links {
+		distinct[a.Masked()] = true
+	}
+	return len(distinct)
+}
+
 // survey takes only a link that is known to lead to the subnet, since an uplink may have the same numbers.
 func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, hosts netip.Prefix) bool) (found lan) {
 	for _, a := range assigned {

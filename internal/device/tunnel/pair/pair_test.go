@@ -413,6 +413,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 		{Phones: slices.Repeat([]envelope.Phone{phone}, envelope.MaxHandedPhones)},
 		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},
 	} {
+		h.Site.ReachesHub, h.Site.LANs = true, math.MaxUint16
 		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
 		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {

@@ -90,6 +90,8 @@ type Seat struct {
 	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders,
 	// and polledSince when it began to. unready is when this member last led, or could not have.
 	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
+	// level is when it was last on as many LANs as its partner.
+	level time.Duration
 }
 
 // members are the devices of a pair, as one of them sees it.
@@ -217,6 +219,9 @@ func (s *Seat) tick() (seated bool) {
 		s.woke = now.Boot
 	}
 	s.ticked = now.Boot
+	if s.told.Site.LANs <= found.count() {
+		s.level = now.Boot
+	}
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
 	was := s.standing
 	s.arming.check(m, found, s.said.claim(now.Boot).Leads && !was.carries(), woke, now.Boot)
@@ -268,7 +273,7 @@ func (s *Seat) fit(v *view.View, now clock.Time) bool {
 	case !v.Leased(now):
 		return s.said.fresh(now.Boot) && !partner.Fit && s.soleVoucher(v) && v.Settled(now)
 	case partner.Fit && s.told.Ready:
-		return s.whole() && !s.partnerNeedsLead
+		return s.whole() && !s.partnerNeedsLead && !s.outdone()
 	}
 	return true
 }
@@ -280,6 +285,9 @@ func (s *Seat) soleVoucher(v *view.View) bool {
 
 // whole reports whether this machine could carry every LAN.
 func (s *Seat) whole() bool { return s.lan.lacking == "" && s.forwards }
+
+// outdone reports whether the partner has been on more of the routed LANs for longer than a new route takes to reach both.
+func (s *Seat) outdone() bool { return s.ticked-s.level >= silentAfter }
 
 // ready reports whether this member would carry everything if it led, even after a restart.
 func (s *Seat) ready(now time.Duration) bool {
@@ -296,7 +304,7 @@ const reclaimAfter = 10 * time.Second
 func (s *Seat) needsLead(now time.Duration) bool {
 	forwarded := s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
 	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
-	return forwarded && !cutOff && !s.standing.standby && now-s.unready >= reclaimAfter
+	return forwarded && !cutOff && !s.outdone() && !s.standing.standby && now-s.unready >= reclaimAfter
 }
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
@@ -395,7 +403,7 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
-	site.ReachesHub = s.reachesHub
+	site.ReachesHub, site.LANs = s.reachesHub, s.lan.count()
 	if room {
 		site.Neighbours = s.arming.introductions()
 	}
