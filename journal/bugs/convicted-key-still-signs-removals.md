@@ -1,8 +1,8 @@
-# A convicted key still suspended and removed devices
+# A convicted key still suspends and removes devices
 
 - **Found by** an independent tester (a model) of the log.
 - **How it showed.** At a device that held the evidence, the key suspended a laptop, and then made a quorum with four others.
 - **Cause.** Only the tally of changes left convicts out.
-- **Fix.** From format 4 on, a device counts no convict towards a suspension or a certificate of its own making, unless the other admins are no quorum. It still obeys a whole certificate or a saved entry, which may predate the evidence.
-- **Cost.** In a freeze a removal needs one more admin. A pardon makes the signature count again.
-- **Test.** `TestAConvictsSignatureCountsOnlyIfTheOthersAreNoQuorum`.
+- **Fix.** From format 5 on, a convict suspends nobody. **Still open:** its signature counts as one of a removal's quorum, and is shown as that.
+- **Failed attempt.** We left convicts out of certificates too. Another tester then removed a device at "2 of 3" in two ways: a pardon made the hidden signature count, and a device of the last release counted it anyway. A removal that nobody was shown is worse than one on k valid signatures, so we undid it.
+- **Test.** `TestAConvictSuspendsNobody`.

@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model) of the log.
 - **How it showed.** Five of nine admins lifted a quarantine. Adding a tenth admin, or replacing one of the five, cut the laptop off again.
 - **Cause.** The rejections were held to today's quorum.
-- **Fix.** They are enough if they were a quorum at any time since the first. Admins who have retired count as against, since not every device can get their words.
-- **Cost.** Retirements can lift a suspension that too few had rejected, and a liar can date its rejection before some. The removal still waits, and another admin's signature suspends the device again.
+- **Fix.** They are enough if they were a quorum at any time since the first. **Still open:** if a rejecter retires and leaves too few, the suspension returns until another admin rejects it. Not every device can get a retired admin's word.
+- **Failed attempt.** We counted every retired admin as against. Another tester then freed a thief by replacing one of the signers, so we undid that.
 - **Test.** `TestARejectedSuspensionOutlastsAChangeOfAdmins`.

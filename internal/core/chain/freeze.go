@@ -22,13 +22,6 @@ func (l *Ledger) Proofs() (proofs []Proof) {
 	return proofs
 }
 
-// disqualified reports whether a conviction keeps an admin's signatures from counting against a device.
-// As in a thaw, they do count if the others are too few for a quorum. Format 3 has no certificate to show others what was counted.
-func (l *Ledger) disqualified(admin wire.Key) bool {
-	a := l.head.mandate.Authority
-	return l.proofs[admin] != nil && l.certifies() && len(a.Admins)-len(l.proofs) >= a.K
-}
-
 // admissible says why a proof would be no news, even if it were true.
 func (l *Ledger) admissible(p *Proof) error {
 	switch {
@@ -62,9 +55,6 @@ func (l *Ledger) convict(p *Proof) {
 	l.disk.put(proofKey(p.Admin), wire.Encode(p))
 	l.news.Convicted = append(l.news.Convicted, p.Admin)
 	l.news.Urgent.Proofs = append(l.news.Urgent.Proofs, *p)
-	if !l.disqualified(p.Admin) { // earlier convicts count again
-		l.certify(sortedKeys(l.book.naming))
-	}
 }
 
 // dropProofs forgets the proofs that the accepted log has dealt with. Only one is
@@ -81,7 +71,6 @@ func (l *Ledger) dropProofs() {
 		for _, n := range l.nodes {
 			l.examineHeld(n, n.Votes)
 		}
-		l.certify(sortedKeys(l.book.naming))
 	}
 }
 

@@ -132,7 +132,7 @@ func (l *Ledger) certifying(key wire.Key) []Signature {
 
 // Reason returns the reason that the signers give for an unlogged removal, if any.
 func (l *Ledger) Reason(key wire.Key) string {
-	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key)), Standing(l.saidAgainst(key, nil))} {
+	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key))} {
 		if s, ok := removal.StatedReason(sigs); ok {
 			return s.Reason.Text
 		}
@@ -295,7 +295,7 @@ func (l *Ledger) makeCertificate(key wire.Key, more ...Order) RemovalCertificate
 	if l.passing() || len(SignaturesIn(orders)) < l.judges.Present().K {
 		return nil
 	}
-	serving := removal.Keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) && !l.disqualified(s.Admin) })
+	serving := removal.Keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) })
 	return removal.Certify(l.Unwithdrawn(serving), l.judges, l.judges.Present())
 }
 

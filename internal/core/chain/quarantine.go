@@ -54,7 +54,7 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more []Order) map[wire.Key][]
 			}
 		}
 		for _, admin := range sortedSet(removal.SignersOf(sigs)) {
-			if grounds := removal.GroundsOf(sigs, admin); r.Authority().IsAdmin(admin) && !l.released(r.Authority(), key, admin) {
+			if grounds := removal.GroundsOf(sigs, admin); l.maySuspend(r, admin) && !l.released(r.Authority(), key, admin) {
 				byGrounds[grounds] = append(byGrounds[grounds], matter{admin, key})
 			}
 		}
@@ -69,10 +69,17 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more []Order) map[wire.Key][]
 	return suspended
 }
 
+// convictFormat is the first format in which a convicted admin suspends nobody.
+const convictFormat = 5
+
+func (l *Ledger) maySuspend(r *roster.Roster, admin wire.Key) bool {
+	return r.Authority().IsAdmin(admin) && (l.proofs[admin] == nil || r.Format() < convictFormat)
+}
+
 // released reports whether a quorum has rejected an admin's signature against a key. That signature
 // still counts towards the removal, and never again towards a suspension.
 //
-// The quorum may be that of any time since the first rejection. Retired admins' words do not reach every device, so they count as against.
+// The quorum may be that of any time since the first rejection. Retired admins' words do not reach every device, so they do not count.
 func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 	words := lists.Filter(l.WithdrawalsFor(key), func(w Withdrawal) bool { return has(w.Opposes, signer) && a.IsAdmin(w.Admin) })
 	if len(words) == 0 {
@@ -80,8 +87,7 @@ func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 	}
 	quorumOf := func(then *roster.Authority) bool {
 		said := countFunc(words, func(w Withdrawal) bool { return then.IsAdmin(w.Admin) })
-		retired := countFunc(then.Admins, func(admin roster.Admin) bool { return !a.IsAdmin(admin.Key) })
-		return then.IsAdmin(signer) && said+retired >= then.K
+		return then.IsAdmin(signer) && said >= then.K
 	}
 	for end, earlier := range l.Predecessors() {
 		saidThen := func(w Withdrawal) bool { return w.Position < end && earlier.isAdmin(w.Admin) }

@@ -157,11 +157,6 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 
 // meantAgainst is against, less the signatures that are withdrawn while the key is not barred.
 func (l *Ledger) meantAgainst(key wire.Key, extra ...Signature) []Signature {
-	return slices.DeleteFunc(l.saidAgainst(key, extra), func(s Signature) bool { return l.disqualified(s.Admin) && !l.Barred(key) })
-}
-
-// saidAgainst is meantAgainst with convicts' signatures too.
-func (l *Ledger) saidAgainst(key wire.Key, extra []Signature) []Signature {
 	return slices.DeleteFunc(l.against(key, extra), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
 }
 

@@ -109,8 +109,8 @@ func TestAClosingDoesNotJoinOneThatClosesLess(t *testing.T) {
 
 func TestARejectedSuspensionOutlastsAChangeOfAdmins(t *testing.T) {
 	for name, change := range map[string]func(*world) roster.Change{
-		"a higher quorum":    func(*world) roster.Change { return roster.Change{Quorum: new(6)} },
-		"a rejecter retires": func(w *world) roster.Change { return w.retiring(6) },
+		"a higher quorum":       func(*world) roster.Change { return roster.Change{Quorum: new(6)} },
+		"another admin retires": func(w *world) roster.Change { return w.retiring(9) },
 	} {
 		for _, rejecters := range [][]int{{2, 3, 4, 5, 6}, {3, 4, 5, 6}} {
 			w := newWorld(t, 9, 0)
@@ -150,25 +150,14 @@ func TestRejectingARemovalTakesBackWhatADismissalLeftOfIt(t *testing.T) {
 	}
 }
 
-func TestAConvictsSignatureCountsOnlyIfTheOthersAreNoQuorum(t *testing.T) {
-	for _, k := range []int{3, 5} {
-		w := newWorld(t, 5, k)
-		w.quarantine(texted)
-		desk := w.mesh.Clone()
-		w.propose(1, w.mesh, w.remove(texted))
-		w.records[1] = nil
-		w.propose(1, desk, w.add("rival"))
-		if w.sync(desk); !w.mesh.Frozen() {
-			t.Fatal("nobody was convicted")
-		}
-		if suspended := len(w.mesh.Suspended()) > 0; suspended != (k == 5) {
-			t.Errorf("with a quorum of %d, the convict suspends: %v", k, suspended)
-		}
-		for _, admin := range []int{2, 3, 4, 5} {
-			_, _ = w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.remove(texted)}) // the freeze holds its entry
-			if barred := w.mesh.Barred(w.org.Key(texted)); barred != (admin > min(k, 4)) {
-				t.Errorf("with a quorum of %d, barred after admin%d: %v", k, admin, barred)
-			}
-		}
+func TestAConvictSuspendsNobody(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	w.quarantine(texted)
+	desk := w.mesh.Clone()
+	w.propose(1, w.mesh, w.remove(texted))
+	w.records[1] = nil
+	w.propose(1, desk, w.add("rival"))
+	if w.sync(desk); !w.mesh.Frozen() || len(w.mesh.Suspended()) > 0 {
+		t.Fatalf("frozen: %v, and suspended: %v", w.mesh.Frozen(), w.mesh.Suspended())
 	}
 }

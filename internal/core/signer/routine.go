@@ -64,9 +64,6 @@ func (s *Session) suspect(item Item, sit Situation) string {
 	if open && c.OnlyRemoves() {
 		signers = append(signers, item.Order.Signed...)
 	}
-	if open && len(signers) == 0 { // a convict's signature is not counted
-		signers = lists.Among(adminNames(s.Head.Roster.Authority(), s.Ledger.Accusers(c.Remove[0])), sit.Convicted)
-	}
 	switch {
 	case len(signers) > 0 && len(lists.Without(signers, sit.Convicted)) == 0 && !item.Ordered():
 		return "only a convicted admin has signed it"

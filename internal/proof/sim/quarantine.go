@@ -99,8 +99,7 @@ func (o *oracle) checkSuspended(n *node) {
 	}
 	counts := map[wire.Key]int{}
 	for _, admin := range a.Admins {
-		convicted := l.Convicted()
-		if slices.Contains(convicted, admin.Key) && len(a.Admins)-len(convicted) >= a.K && r.Format() >= chain.CertificateFormat {
+		if slices.Contains(l.Convicted(), admin.Key) && r.Format() >= 5 {
 			continue
 		}
 		var accused []wire.Key
@@ -114,7 +113,7 @@ func (o *oracle) checkSuspended(n *node) {
 						against = append(against, word)
 					}
 				}
-				released := o.mayHaveBeenAQuorum(against, admin.Key, l.Head())
+				released := o.wereAQuorum(against, admin.Key, l.Head())
 				if released && member {
 					o.w.seen["releases by a quorum"]++
 				}
@@ -133,14 +132,14 @@ func (o *oracle) checkSuspended(n *node) {
 	}
 }
 
-// mayHaveBeenAQuorum reports whether, at some entry since the first of some words against a signer,
-// their admins and those who have retired by a head were a quorum.
-func (o *oracle) mayHaveBeenAQuorum(words []chain.Withdrawal, signer wire.Key, head *chain.Node) bool {
+// wereAQuorum reports whether, at some entry since the first of some words against a signer,
+// their admins were a quorum.
+func (o *oracle) wereAQuorum(words []chain.Withdrawal, signer wire.Key, head *chain.Node) bool {
 	now := head.Roster.Authority()
 	return len(words) >= now.K || slices.ContainsFunc(o.chain, func(e *entry) bool {
 		then, at := e.roster.Authority(), e.Header.Position
 		against := func(admin roster.Admin) bool {
-			return !now.IsAdmin(admin.Key) || slices.ContainsFunc(words, func(w chain.Withdrawal) bool { return w.Admin == admin.Key })
+			return slices.ContainsFunc(words, func(w chain.Withdrawal) bool { return w.Admin == admin.Key })
 		}
 		since := at < head.Header.Position && slices.ContainsFunc(words, func(w chain.Withdrawal) bool { return w.Position <= at && then.IsAdmin(w.Admin) })
 		return since && then.IsAdmin(signer) && len(filter(then.Admins, against)) >= then.K
