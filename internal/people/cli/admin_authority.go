@@ -189,6 +189,9 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	if err := s.view.Misapplied(item); err != nil {
 		return err
 	}
+	if err := s.checkStepCloses(ctx, item); err != nil {
+		return err
+	}
 	if c.Format != 0 {
 		if err := s.checkReaders(ctx, c.Format, proposer); err != nil {
 			return err

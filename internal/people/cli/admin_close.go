@@ -80,6 +80,28 @@ func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context, otherwise string)
 	return nil
 }
 
+// closesUnasked reports whether a change outgrows a quorum that the log's format cannot keep open.
+func (s *sitting) closesUnasked(c roster.Change) bool {
+	return !c.Close && s.ledger.Roster().CheckFormat(&roster.Change{KeepOpen: s.view.Outgrows(c)}) != nil
+}
+
+// checkStepCloses refuses a change of admins that would close a quorum while a site is dark, or leave one open that the owner means to close.
+func (s *sitting) checkStepCloses(ctx context.Context, item signer.Item) error {
+	c := item.Change()
+	leavesKept := !c.Close && len(s.ledger.Roster().KeptOpen()) > 0 && s.view.RetiresAQuorum(c)
+	if s.force && (len(c.KeepOpen) > 0 || leavesKept) {
+		return withNext(fmt.Errorf("this waits already as %s, which keeps the former quorum open", item.ID),
+			"have its signers reject that and run this again, or approve it and then run 'qmesh admin close --force'")
+	}
+	if s.force || !s.closesUnasked(c) {
+		return nil
+	}
+	if s.notef("Change %s closes today's admins' authority, as 'qmesh admin close' does.", item.ID); !s.connected() {
+		return nil
+	}
+	return s.checkSitesKnowTheAdmins(ctx, "make the change with --force")
+}
+
 // mostCalled is the most daemons that a command asks one by one whether they know today's admins.
 const mostCalled = 256
 
@@ -87,12 +109,12 @@ const mostCalled = 256
 // change either that closing, if it is due, or the word that the change is to close nothing while a site is dark.
 func (s *sitting) withClosing(ctx context.Context, c roster.Change) (_ roster.Change, amended bool, err error) {
 	outgrown := s.view.Outgrows(c)
-	if len(outgrown) > 0 && s.ledger.Roster().CheckFormat(&roster.Change{KeepOpen: outgrown}) != nil {
-		if s.connected() && !s.force { // this log cannot keep them open
-			s.notef("This change closes today's admins' authority, as 'qmesh admin close' does.")
-			err = s.checkSitesKnowTheAdmins(ctx, "add --force")
-		}
-		return c, false, err
+	if s.force && (len(outgrown) > 0 || s.view.RetiresAQuorum(c)) { // which also ends what was kept open, and shows the approvers that it is meant
+		c.Close = true
+		return c, true, nil
+	}
+	if s.closesUnasked(c) {
+		return c, false, nil
 	}
 	// No removal waits for a roll call.
 	due := signer.FormerPower(s.ledger) != "" && !c.Close && len(c.Remove) == 0
