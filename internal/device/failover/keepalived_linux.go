@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/quiet"
+	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
 )
 
@@ -27,9 +27,9 @@ func Run(ctx context.Context, state string, log io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("failover needs keepalived, as from 'sudo apt install keepalived': %w", err)
 	}
-	only, err := net.Listen("unix", "@qmesh-failover")
+	only, err := runAlone(state)
 	if err != nil {
-		return fmt.Errorf("'qmesh failover' is running on this machine already: %w", err)
+		return err
 	}
 	defer only.Close()
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the log's reader may exit
@@ -39,6 +39,22 @@ func Run(ctx context.Context, state string, log io.Writer) error {
 	runtime.LockOSThread() // keepalived is told to end when the thread that started it does
 	defer runtime.UnlockOSThread()
 	return supervise(ctx, ask, func(addresses []api.SharedAddress) (vrrp, error) { return start(program, addresses, spool) })
+}
+
+// runAlone locks the device's identity, which no other user can open, and which needs no right to write.
+func runAlone(state string) (io.Closer, error) {
+	f, err := os.Open(filepath.Join(state, store.IdentityFile))
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("'qmesh failover' is running on this machine already")
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 type keepalived struct {

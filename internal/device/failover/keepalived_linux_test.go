@@ -1,13 +1,16 @@
 package failover
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
 )
 
@@ -29,5 +32,31 @@ func TestKeepalivedIsToldToLeaveBFDAloneOnlyIfItHasIt(t *testing.T) {
 			t.Errorf("a build %s did not start: %v", build, err)
 		}
 		running.stop()
+	}
+}
+
+func TestOnlyItsOwnUserCanKeepTheServiceFromStarting(t *testing.T) {
+	state := t.TempDir()
+	t.Setenv("PATH", state)
+	for _, name := range []string{"keepalived", store.IdentityFile} {
+		if err := os.WriteFile(filepath.Join(state, name), nil, 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if squatter, err := net.Listen("unix", "@qmesh-failover"); err == nil { // or else it is taken already
+		defer squatter.Close()
+	}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if err := Run(ended, state, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	first, err := runAlone(state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if Run(ended, state, io.Discard) == nil {
+		t.Error("a second service has started")
 	}
 }
