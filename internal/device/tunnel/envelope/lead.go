@@ -23,7 +23,7 @@ type Claim struct {
 // A reply to the partner also has the sender's wall clock as Stamp, and the ceiling of its wg.Stamps as Newest.
 const NeedsLead = 1
 
-// WantsSite is the Index of a lead query from a partner that can read Handover.Site.
+// WantsSite is the Index of a lead query from a partner that can read Handover.Site. Its Newest is the position of that partner's log.
 const WantsSite = 1
 
 // Limits on one handover, which then fits an envelope whichever of these, or the keys, it holds.

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,6 +139,22 @@ func TestAnIdleStandbyLearnsTheLeadersLandmarks(t *testing.T) {
 	w.spare.off = scanner
 	w.powerCut()
 	w.leads(w.spare, 2)
+}
+
+func TestAStandbyThatWasBehindIsToldOfANewMembersConnection(t *testing.T) {
+	w := newWorld(t)
+	behind := w.spare.view.Roster
+	w.change(roster.Change{Add: []roster.Member{{Key: wire.Key{9}, Tunnel: wire.TunnelKey{9}, Name: "laptop", Networks: []string{"clinic"}}}})
+	laptop, _ := w.first.view.Member(wire.Key{9})
+	w.spare.view.Roster = behind
+	note := policy.Opening{Key: [12]byte(slices.Concat(laptop.Addr.AsSlice(), scanner.AsSlice(), []byte{0, 9, 0, 104}))}
+	w.first.filter.Gate.Resume([]policy.Opening{note}, false, w.now, func() {})
+	w.run(time.Second)
+	w.spare.view.Roster, w.spare.view.Position = w.first.view.Roster, 1
+	w.run(time.Second)
+	if got := w.spare.seat.Report().Mirrored; got != 1 {
+		t.Errorf("it knows of %d connections", got)
+	}
 }
 
 func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {

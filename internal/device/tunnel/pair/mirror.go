@@ -21,6 +21,8 @@ type mirror struct {
 	// follower marks the run of the partner that has been sent everything, at began.
 	follower nonce
 	began    time.Duration
+	// position is where its log stood then. It drops the notes of members that it does not know yet.
+	position uint64
 	offered  envelope.Handover
 	notes    []policy.Opening
 	// sent holds the phones as the partner has been told of them, and heard as it has told of them.
@@ -31,8 +33,8 @@ type mirror struct {
 func (m *mirror) restart() { m.follower = nonce{} }
 
 func (m *mirror) next(cfg Config, query envelope.Message, now time.Duration) envelope.Handover {
-	if m.sent == nil || m.follower != query.Nonce || now-m.began >= refreshNotesEvery {
-		m.follower, m.began, m.sent = query.Nonce, now, map[netip.Addr]envelope.Phone{}
+	if m.sent == nil || m.follower != query.Nonce || m.position != query.Newest || now-m.began >= refreshNotesEvery {
+		m.follower, m.position, m.began, m.sent = query.Nonce, query.Newest, now, map[netip.Addr]envelope.Phone{}
 		m.notes = cfg.Gate.PartnerNotes(true, now)
 	} else if m.offered.Batch != 0 && m.offered.Batch != query.Handover.Batch {
 		return m.offered

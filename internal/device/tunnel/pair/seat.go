@@ -342,7 +342,7 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 
 func (s *Seat) query(now time.Duration) envelope.Message {
 	query := s.nonce.query(now)
-	query.Index = envelope.WantsSite
+	query.Index, query.Newest = envelope.WantsSite, s.cfg.View().Position
 	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.standing.standby && s.arming.wantsKeys(s.gateway.Key), Batch: s.told.Batch}
 	return query
 }
