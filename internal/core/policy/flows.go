@@ -116,6 +116,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 		return p.byRule(h, from, to)
 	}
 	if h.role != opening {
+		p.followLead(h, from, to)
 		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || h.proto == TCP) {
 			return p.carry(f, h, true)
 		} else if f != nil && !p.callsBack(h, from, to) {

@@ -154,16 +154,53 @@ func (p *Pass) Mirror(notes []Opening) {
 	}
 }
 
-// crossesPair reports whether a connection has an end behind this device's pair, and none at either of the two.
+// crossesPair reports whether a connection has an end behind this device's pair, and none at this device, which keeps its own notes.
 func (p *Pass) crossesPair(key tuple) (behind bool) {
 	for _, address := range [][4]byte{key.src, key.dst} {
 		end, _, ok := p.layout.Locate(addr(address))
-		if !ok || !end.Routed() && p.view.Roster.Principal(end.Member).Key == p.layout.Principal {
+		if !ok || p.isSelf(end) {
 			return false
 		}
 		behind = behind || end.Gateway() == p.layout.Principal
 	}
 	return behind
+}
+
+func (p *Pass) isSelf(e End) bool { return !e.Routed() && e.Member.Key == p.view.Self }
+
+// followLead refiles a flow between this device and a machine that it calls by its unique address in the pair's subnet.
+// That is filed under the plain address while this device leads, and otherwise under the unique one.
+func (p *Pass) followLead(h *header, from, to End) {
+	sent, machine := h.tuple, to
+	if from.Routed() {
+		sent, machine = h.reverse(), from
+	}
+	if !machine.Routed() || !p.layout.Holds(machine) || !p.isSelf(from) && !p.isSelf(to) {
+		return
+	}
+	t := &p.gate.table
+	if t.flows[sent] != nil || t.flows[sent.reverse()] != nil {
+		return
+	}
+	host, ok := hostBehind(p.layout.Roster, machine.Member, machine.Hosts.Addr())
+	if !ok {
+		return
+	}
+	var oldAlias, alias [4]byte
+	old, unique := sent, host.Unique().As4()
+	switch {
+	case sent.dst == unique:
+		old.dst, oldAlias = machine.Hosts.Addr().As4(), unique
+	case h.outOfSubnet, h.alias == unique:
+		old.dst, alias = unique, unique
+	}
+	for was, key := range map[tuple]tuple{old: sent, old.reverse(): sent.reverse()} {
+		if f := t.flows[was]; f != nil && f.alias == oldAlias {
+			t.remove(was)
+			f.alias, f.layout = alias, 0
+			t.insert(key, f, p.now.Boot)
+		}
+	}
 }
 
 // standsAside reports whether this device's partner leads.

@@ -119,3 +119,35 @@ func TestALapsedPairPassesItsPhonesOnlyBetweenVouchers(t *testing.T) {
 	s.want("", "gateway", s.udp("gateway", 2, "phone", 1))
 	s.want(ErrLapsed, "phone", s.udp("phone", 1, "laptop", 2))
 }
+
+func TestConnectionsToTheOldLeaderFollowTheLead(t *testing.T) {
+	for end, through := range map[string]string{"phone": "phone", scannerAt: ""} {
+		gateway, spare := paired(t, "gateway"), paired(t, "spare")
+		for _, s := range []*site{gateway, spare} {
+			s.rules("north", "any -> any tcp/104", scannerAt+" -> any tcp/104")
+		}
+		gateway.connect(end, through, 9, "gateway", "")
+		pass := spare.gate.Begin(&spare.view, spare.now)
+		pass.Mirror(gateway.gate.PartnerNotes(true, 0))
+		spare.gate.SetLeader(spare.key("gateway"), spare.key("spare"))
+		spare.want("", "gateway", spare.tcp("gateway", 104, end, 9, flagACK))
+		spare.want("", through, spare.tcp(end, 9, "gateway", 104, flagACK))
+	}
+}
+
+func TestAMembersOwnConnectionToAUniqueAddressFollowsTheLead(t *testing.T) {
+	s := paired(t, "gateway")
+	s.rules("north", "any -> "+scannerAt+" tcp/104")
+	gateway, _ := s.view.Member(s.key("gateway"))
+	host, _ := hostBehind(s.view.Roster, gateway, netip.MustParseAddr(scannerAt))
+	unique := host.Unique().String()
+	s.want("", "", s.tcp("gateway", 9, unique, 104, flagSYN))
+	s.want("", "", s.tcp(scannerAt, 104, "gateway", 9, flagSYN|flagACK))
+	s.gate.SetLeader(gateway.Key, s.key("spare"))
+	s.want("", "", s.tcp("gateway", 9, unique, 104, flagACK))
+	s.want("", "spare", s.tcp(unique, 104, "gateway", 9, flagACK))
+	s.gate.SetLeader(gateway.Key, gateway.Key)
+	s.want("", "", s.tcp(scannerAt, 104, "gateway", 9, flagACK))
+	s.want("", "", s.tcp("gateway", 9, unique, 104, flagACK))
+	s.want(ErrNoRule, "", s.tcp(scannerAt, 104, "gateway", 10, flagACK))
+}
