@@ -130,6 +130,9 @@ func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
 			continue
 		}
 		site, voucher := m.Networks[0], f.Roster.Authority().IsVoucher(m.Key)
+		if voucher && !signed && f.standbySigned(m.Key, verified) {
+			voucher, vouched[site] = false, true
+		}
 		if signed {
 			r.Signed, r.Receipts, vouched[site] = append(r.Signed, m.Name), append(r.Receipts, receipt), vouched[site] || voucher
 		} else {
@@ -163,6 +166,12 @@ func (c *Service) inquiry(barred wire.Key) *inquiry {
 		return c.inquiries[i]
 	}
 	return nil
+}
+
+// standbySigned reports whether a gateway's standby, which tells the same LAN, has given a receipt.
+func (f Facts) standbySigned(gateway wire.Key, verified map[wire.Key]Signed) bool {
+	standby, paired := f.Roster.Standby(gateway)
+	return paired && f.owes(standby) && verified[standby.Key].Key == standby.Key
 }
 
 // owes reports whether a member can sign a receipt. A phone's gateway answers for it.
