@@ -172,3 +172,17 @@ func TestNoButtonThatLooksLikeARetryDiscardsARejection(t *testing.T) {
 		t.Error(p.Text())
 	}
 }
+
+func TestASpareLinkThatIsCutShortLocksNobodyOut(t *testing.T) {
+	_, p := openPage(t, deskOrg)
+	p.open(p.url + "/#spare=cut")
+	p.See("That spare link is cut short", "Nothing waits for you")
+}
+
+func TestTheDecidingApprovalIsConfirmed(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	d.Sign("admin2", atDesk, "approve", d.Sign("admin1", atDesk, "edit", "clinic3-1", "--tag", "imaging"))
+	p.See("Signed by 2 of the 3")
+	p.Click("Approve")
+	p.See("Your approval was delivered, and that change no longer waits")
+}

@@ -114,7 +114,7 @@ func TestASeatingShowsItsVotes(t *testing.T) {
 	o.ledger = o.org.Ledger()
 	o.sit(0, func(*signer.Session) {})
 	card := o.card(1, signer.Survey(o.ledger).Waiting[0].ID)
-	if card.Signed != 1 || card.Approve == nil || !strings.Contains(card.Status[0], "1 of the 3") {
+	if card.Signed != 1 || card.Approve == nil || !strings.Contains(card.Status[0], "1 of the 3") || card.Warnings != nil {
 		t.Errorf("the card is %+v", card)
 	}
 }

@@ -53,6 +53,7 @@ func touchesVouchers(c roster.Change) bool {
 func gravity(item signer.Item, c roster.Change) string {
 	isPardon := item.Hash() != signer.ID(&c)
 	switch {
+	case item.Seating:
 	case c.TouchesAdmins():
 		return "This changes who decides for every clinic. Approve a new admin only after that person has read their key's 12 digits to you."
 	case c.Delegate != nil:

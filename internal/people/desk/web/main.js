@@ -34,6 +34,8 @@ let wake = () => {};
 let shown = [], trouble = "";
 // delivered is an answer whose outcome is to be told if its card does not, and told is how that card then stood.
 let delivered, told;
+// approval is the last answer, if it approved, for as long as its card is there to say so.
+let approval;
 // outage is what the page said of a tap that failed because the desk or its daemon was away.
 let outage;
 
@@ -59,6 +61,11 @@ function tell({ alone, standing = [], lost }) {
     told = undefined;
     alert("outcome");
   }
+  if (delivered?.cards.length > 0) approval = !delivered.recalled && !delivered.taps.some((tap) => tap.rejects || tap.votes) && delivered;
+  if (approval && about(approval).length === 0 && !address().has("remove")) {
+    alert("outcome", "good", "your approval was delivered, and that change no longer waits");
+    approval = undefined;
+  }
   delivered = undefined;
   if (!told) return;
   const text = [told.outcome, ...standing].filter(Boolean).join(" ");
@@ -72,7 +79,7 @@ function tell({ alone, standing = [], lost }) {
 async function decide(taps, names) {
   if (signing) throw new Error("wait until your last answer has been signed");
   signing = true;
-  told = undefined;
+  told = approval = undefined;
   alert("outcome");
   try {
     if ((await unanswered())?.cards.some((name) => names.includes(name))) await recall().then(drawCards);
@@ -134,7 +141,7 @@ async function refresh() {
     history.replaceState(null, "", location.pathname);
   }
   if (address().has("spare")) {
-    await recoverBySpare(address().get("spare"));
+    await recoverBySpare(address().get("spare")).catch((error) => (error.status === 401 ? alert("action", "warn", "that spare link is cut short, or out of date") : Promise.reject(error)));
     synced = false;
     history.replaceState(null, "", location.pathname);
   }
