@@ -2,6 +2,7 @@ package desks
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -185,4 +186,24 @@ func TestTheDecidingApprovalIsConfirmed(t *testing.T) {
 	p.See("Signed by 2 of the 3")
 	p.Click("Approve")
 	p.See("Your approval was delivered, and that change no longer waits")
+}
+
+func TestAnOpenPageVotesAcrossAChangeOfAdmins(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	key := filepath.Join(t.TempDir(), "admin5")
+	d.Run(atDesk, "keygen", key, "--name", "admin5", "--no-passphrase")
+	replacement := d.Sign("admin1", atDesk, "admin", "add", key+".pub", "--replace", "admin3")
+	behind := d.Sign("admin1", atDesk, "edit", "clinic3-2", "--tag", "records")
+	p.See("Replace admin admin3", "Change clinic3-2")
+	for _, id := range []string{replacement, behind} {
+		p.Click("Approve")
+		d.counts(id, true)
+		p.Miss("Signing…", "is being sent")
+	}
+	d.Sign("admin2", atDesk, "approve", replacement, behind)
+	d.Wait("the later change is logged", rig.AdminPatience, func() bool {
+		d.TrySign("admin2", atDesk, "approve", "--all")
+		d.TrySign("admin1", atDesk, "approve", "--all")
+		return strings.Contains(d.Run(atDesk, "log"), "records")
+	})
 }
