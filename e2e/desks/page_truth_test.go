@@ -167,7 +167,7 @@ func TestAnOpenPageCastsTheVotesThatItsApprovalImplies(t *testing.T) {
 
 func TestNoButtonThatLooksLikeARetryDiscardsARejection(t *testing.T) {
 	_, p := openPage(t, deskOrg)
-	p.evaluate(`const card = {title: "Change it", answered: true, approve: {label: "Sign again"}, reject: {label: "Take my approval back"}, unsent: {note: "unsent", rejects: true}};
+	p.evaluate(`const card = {title: "Change it", signed: 1, needs: 3, answered: true, approve: {label: "Sign again"}, reject: {label: "Take my approval back"}, unsent: {note: "unsent", rejects: true}};
 		(await import("./cards.js?apart")).showCards(document.body.appendChild(document.createElement("div")), [card], {})`)
 	if p.See("Change it"); p.shows("Sign again") || !p.shows("Do not send it") {
 		t.Error(p.Text())
