@@ -40,6 +40,7 @@ func TestAHistoryThatIsVerifiedCanBeImported(t *testing.T) {
 func TestDamageInWhatWaitsFailsTheVerification(t *testing.T) {
 	t.Parallel()
 	o := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	o.Fill(2, 0)
 	a := new(app)
 	a.Stderr = io.Discard
 	for name, signer := range map[string]func(chain.Bundle) *wire.Key{
