@@ -9,6 +9,7 @@ A `rotate` that was begun before a restart did the same, since each later one jo
 
 **Fix.** Each signing command at such a voucher checks that the key has seen no newer log, sends the votes that the device lacks, and signs the daemon's challenge.
 A quorum of those proves a saved entry of any age. Allowing a second `rotate` would have mended only one of the two cases.
+An answer names only the votes from before its command, so races after the restore raise no doubt. The simulator's `TestRestores` showed the need for that.
 
 **Cost.** One local call for each signing command, and one more signature at a restored voucher. The desk and agents still count only by their votes.
 

@@ -36,6 +36,9 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 		return chain.ErrNotAdmin
 	}
 	r.begin(now)
+	if before, again := e.attended[a.Admin]; again { // what it did not name then, it has cast since the restore
+		a.Voted = lists.Among(a.Voted, before)
+	}
 	e.attended[a.Admin] = a.Voted
 	r.v.soon()
 	r.finish()
@@ -50,7 +53,7 @@ func (v *vouching) attendedTip() *chain.Node {
 		return nil
 	}
 	doubts := v.doubts(func(chain.Vote) bool { return false })
-	for _, n := range doubts.held {
+	for _, n := range l.Nodes() {
 		if _, sealable := l.Ballot(n); sealable && doubts.heardEveryQuorum(n) && doubts.endWith(n) {
 			return n
 		}

@@ -37,9 +37,11 @@ func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
 	}
 	slices.SortStableFunc(nodes, func(a, b *chain.Node) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
 	for _, n := range nodes {
-		named := voters[n.Hash]
-		others := lists.Filter(n.Votes, func(vote chain.Vote) bool { return d.heard[vote.Admin] && !slices.Contains(named, vote.Admin) })
-		if never[n.Header.Parent] || len(named)+len(others)+absent < n.Needs() {
+		others := lists.Filter(n.Votes, func(vote chain.Vote) bool {
+			_, attended := v.endorsement.attended[vote.Admin]
+			return d.heard[vote.Admin] && !attended
+		})
+		if never[n.Header.Parent] || len(voters[n.Hash])+len(others)+absent < n.Needs() {
 			never[n.Hash] = true
 		} else {
 			d.held = append(d.held, n)

@@ -143,7 +143,13 @@ func TestAdminsWithNothingNewToSignWakeAVoucherByAttending(t *testing.T) {
 	attend := func(signers ...wire.Signer) (last seal.Attendance, err error) {
 		challenge, _ := g.Challenge()
 		for _, signer := range signers {
-			last, _ = seal.Attend(m.org.Scope, signer, challenge)
+			var voted []wire.Hash
+			for _, n := range g.Ledger().Nodes() {
+				if n.Voted(signer.Public()) {
+					voted = append(voted, n.Hash)
+				}
+			}
+			last, _ = seal.Attend(m.org.Scope, signer, challenge, voted...)
 			err = errors.Join(err, g.TakeAttendance(g.time(), last))
 		}
 		g.drain()
@@ -190,4 +196,25 @@ func TestAVoteThatWasTakenBackMayHaveCountedBeforeARestore(t *testing.T) {
 	if !wakes(admins[5]) {
 		t.Error("it has no lease, though a sixth admin has shown that they did not")
 	}
+}
+
+func TestAdminsWhoRaceAfterAttendingLeaveNoDoubt(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	admins, beaten := m.org.Admins[:5], chaintest.Child(m.org.Head, m.org.Add(newcomer("beaten")))
+	attend := func(admin wire.Signer, voted ...wire.Hash) {
+		challenge, _ := g.Challenge()
+		a, _ := seal.Attend(m.org.Scope, admin, challenge, voted...)
+		if err := g.TakeAttendance(g.time(), a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, admin := range admins {
+		attend(admin)
+	}
+	g.voteInTurn(beaten, g.time().Wall, admins[0])
+	attend(admins[0], beaten.Hash)
+	g.voteInTurn(m.opener(), g.time().Wall, admins...)
+	m.await("it has a lease", 10*time.Second, g.leased)
 }

@@ -2,7 +2,7 @@ package seal
 
 import "qmesh/internal/base/wire"
 
-// An Attendance is an admin's word to a restored voucher: "I have seen no newer log, and these are all my votes beyond yours".
+// An Attendance is an admin's word to a restored voucher: "I have seen no newer log, and these are all my votes beyond yours from before you started".
 // A new vote says the same, but there is not always an entry to vote for. It never leaves that voucher.
 type Attendance struct {
 	Admin wire.Key `cbor:"1,keyasint"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
@@ -16,23 +17,26 @@ func mustAnswer(a *roster.Authority, restored []wire.Key) int {
 	return min(len(a.Sealers()), 1+seal.Witnesses(len(a.Sealers()), a.Q(), slices.ContainsFunc(restored, a.IsSealer)))
 }
 
-// attend ends a command at a restored voucher that waits for the admins. The command may have had no new vote to cast.
-func (s *sitting) attend(ctx context.Context, outcome error) {
-	if !s.connected() || outcome != nil && !errors.Is(outcome, signer.ErrUnsealed) {
-		return
-	}
+// attending runs a command, and then answers a restored voucher that waits for the admins. The command may have had no new vote to cast.
+func (s *sitting) attending(ctx context.Context, command func() error) error {
 	challenge, _ := s.svc.Challenge(ctx) // an earlier release's daemon has none
 	if challenge == (wire.Hash{}) || s.delegated() {
-		return
+		return command()
 	}
-	if err := s.answerChallenge(ctx, challenge); err != nil {
+	earlier := s.view.OpenVotes()
+	outcome := command()
+	if outcome != nil && !errors.Is(outcome, signer.ErrUnsealed) {
+		return outcome
+	}
+	if err := s.answerChallenge(ctx, challenge, earlier); err != nil {
 		s.notef("WARNING: this voucher was restored, and this key cannot vouch for its log: %s.", failureLine(err))
-		return
+	} else {
+		s.notef("This voucher was restored. It now has this key's word that it lacks nothing which the key has signed or seen.")
 	}
-	s.notef("This voucher was restored. It now has this key's word that it lacks nothing which the key has signed or seen.")
+	return outcome
 }
 
-func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash) error {
+func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earlier []wire.Hash) error {
 	if err := errors.Join(s.key.Unlock(), s.load(ctx)); err != nil {
 		return err
 	}
@@ -55,7 +59,7 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash) erro
 			return err
 		}
 	}
-	attendance, err := seal.Attend(s.ledger.Scope(), s.key, challenge, session.OpenVotes()...)
+	attendance, err := seal.Attend(s.ledger.Scope(), s.key, challenge, lists.Among(session.OpenVotes(), earlier)...)
 	if err != nil {
 		return err
 	}

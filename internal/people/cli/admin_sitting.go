@@ -97,10 +97,10 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
-		if err = run(ctx, s, args); err != nil && proposes && !s.asked {
+		err = s.attending(ctx, func() error { return run(ctx, s, args) })
+		if err != nil && proposes && !s.asked {
 			s.tellUndelivered()
 		}
-		s.attend(ctx, err)
 		return s.stillAMember(err)
 	})
 	return cmd

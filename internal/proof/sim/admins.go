@@ -85,6 +85,7 @@ func (w *world) read(at *node) *chain.Ledger {
 func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error {
 	// The owner vouches for the denials only where nobody lies, since that is what it stakes the log on.
 	a.VouchersDestroyed = !a.w.net.stormy && !a.w.oracle.suspects()
+	a.attend(at)
 	w, l, top := a.w, a.w.read(at), a.Record.Top()
 	a.Now = time.Unix(1e9, 0).Add(w.now + a.skew)
 	s := a.Begin(l)

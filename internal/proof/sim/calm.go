@@ -49,6 +49,7 @@ func (w *world) calm() {
 		w.landOnLock()
 		return
 	}
+	w.followTheRunbook()
 	recovered := w.landChange()
 	w.oracle.checkLog(recovered)
 	if recovered {
@@ -184,6 +185,7 @@ func (w *world) landChange() bool {
 				w.wait(w.upTo(time.Second) + 6*w.Latency)
 			}
 		}
+		w.followTheRunbook()
 		if stuck++; len(w.oracle.chain) > before {
 			stuck = 0
 		} else {

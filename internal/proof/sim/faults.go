@@ -48,6 +48,7 @@ func (w *world) storm() {
 		{w.Crashes, 3, func() { w.crashOne(one(w, w.nodes, (*node).up)) }},
 		{w.Crashes, 1, w.blackout},
 		{w.OldDisks, 2, w.oldDisk},
+		{w.Restores, 3, w.restoreVouchers},
 		{w.Stalls, 3, w.stall},
 		{w.Files, 3, w.carryFile},
 		{w.Files, 3, w.replayFile},

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/seal"
+)
+
+// restoreVouchers backs some vouchers up, or restores them together. Each notices, so none counts as a fault, however many they are.
+// They are restored only while some other member holds the accepted log, since no rule brings back what is on no disk.
+func (w *world) restoreVouchers() {
+	chosen := filter(w.nodes, func(n *node) bool { return n.mayVouch && w.chance(0.7) })
+	survives := false
+	for _, n := range w.members() {
+		survives = survives || !n.mayVouch && !n.stolen && n.usable() && n.view.Position+1 == uint64(len(w.oracle.chain))
+	}
+	backUp := !survives || w.chance(0.3)
+	for _, n := range chosen {
+		if backUp {
+			n.backup = n.durable.Backup()
+			continue
+		}
+		if !n.up() {
+			continue
+		}
+		w.crashOne(n)
+		w.say("%s is restored (backup: %v)", n.name, n.backup != nil)
+		w.seen["restored vouchers"]++
+		n.durable, n.claims = &store.Memory{}, claims{contact: n.contact}
+		if n.backup != nil {
+			n.durable = n.backup.Backup()
+		}
+		n.durable.Write(replica.MarkRestored())
+		n.durable.Sync()
+	}
+}
+
+// attend answers a restored voucher's challenge, with the votes from before a sitting.
+func (a *admin) attend(at *node) {
+	w := a.w
+	if !w.Restores || !at.usable() {
+		return
+	}
+	challenge, _ := at.r.Challenge()
+	if challenge == (wire.Hash{}) {
+		return
+	}
+	s := a.Begin(w.read(at))
+	if s.Behind() {
+		return
+	}
+	if lacked := s.Undelivered(); !lacked.Empty() {
+		at.take(lacked.Encode())
+	}
+	attendance, _ := seal.Attend(w.scope, a.Key, challenge, s.OpenVotes()...)
+	if at.up() && at.r.TakeAttendance(at.clock(), attendance) == nil {
+		w.say("%s attends %s", a.name, at.name)
+		w.seen["attendances"]++
+		at.drain()
+	}
+}
+
+// followTheRunbook has every admin sit at each voucher that still waits for them.
+func (w *world) followTheRunbook() {
+	for _, at := range w.members() {
+		for _, a := range filter(w.admins, (*admin).present) {
+			a.attend(at)
+		}
+	}
+}
