@@ -67,6 +67,8 @@ type Verdict struct {
 	Over bool
 	// Abandoned adds that the gate has no note of the connection, and that its receiver is to be told too. It is set for the first of a run.
 	Abandoned bool
+	// Certain adds instead that the gate knows the connection, so that no note from its partner could save it.
+	Certain bool
 	// From and To are tunnel neighbours. Nil is this device or one of its subnets.
 	From, To *roster.Member
 	// Source and Target are the prefixes by which From and To hold the packet's addresses.
@@ -148,6 +150,7 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 		verdict.Refusal = p.filter(&h, packet, from, to)
 		stray := verdict.Refusal == ErrNoRule && h.role != opening && !h.later
 		verdict.translation, verdict.Over = h.translation(), h.proto == TCP && (stray || verdict.Refusal == ErrEnded)
+		verdict.Certain = verdict.Over && p.sender != nil && p.view.Settled(p.now)
 		verdict.Abandoned = h.abandoned && !h.later && h.role != resetting
 	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
 		verdict.Over = p.stranded(h, from, verdict)

@@ -151,3 +151,17 @@ func TestAMembersOwnConnectionToAUniqueAddressFollowsTheLead(t *testing.T) {
 	s.want("", "", s.tcp("gateway", 9, unique, 104, flagACK))
 	s.want(ErrNoRule, "", s.tcp(scannerAt, 104, "gateway", 10, flagACK))
 }
+
+func TestANewLeaderIsCertainOnlyOfTheConnectionsThatItKnows(t *testing.T) {
+	gateway, spare := paired(t, "gateway"), paired(t, "spare")
+	gateway.rules("north", scannerAt+" -> any tcp/104")
+	gateway.connect(scannerAt, "", 9, "laptop", "laptop")
+	pass := spare.gate.Begin(&spare.view, spare.now)
+	pass.Mirror(gateway.gate.PartnerNotes(true, 0))
+	spare.gate.SetLeader(spare.key("gateway"), spare.key("spare"))
+	for port, known := range map[uint16]bool{9: true, 10: false} {
+		if v := spare.verdict("", spare.tcp(scannerAt, port, "laptop", 104, flagACK)); !v.Over || v.Certain != known {
+			t.Errorf("from port %d: %+v", port, v)
+		}
+	}
+}

@@ -140,7 +140,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			tally.Refused(peer, &verdict, len(packet))
 			if verdict.Refusal == policy.ErrLapsed {
 				s.Decline(packet)
-			} else if verdict.Over && !t.seat.Unsure() {
+			} else if t.mayReset(verdict) {
 				t.reaper.RefuseInbound(peer, &pass, verdict, packet)
 			}
 			continue

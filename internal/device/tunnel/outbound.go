@@ -124,7 +124,7 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 		}
 		if verdict.Over && staged == nil {
 			t.counts.drop(verdict.Refusal, 1)
-			if !t.seat.Unsure() {
+			if t.mayReset(verdict) {
 				t.reaper.RefuseOutbound(&pass, verdict, packet)
 			}
 			continue

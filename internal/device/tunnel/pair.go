@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/pair"
@@ -20,7 +21,7 @@ func (t *Tunnel) attachToPairs() {
 	cfg := pair.Config{
 		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
 		ARP: pair.ARP{}, Forwards: func() bool { return t.host == nil || t.host.Forwards() }, Advertised: t.cfg.Advertised,
-		Strayed: t.strayed, Stamps: t.stamps, ReachesAfar: func(wire.Key) bool { return false },
+		Strayed: t.strayed, TookLead: t.tookLead, Stamps: t.stamps, ReachesAfar: func(wire.Key) bool { return false },
 		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 	}
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
@@ -34,6 +35,13 @@ func (t *Tunnel) attachToPairs() {
 	t.running.Go(func() { t.seat.Run(t.ctx) })
 	t.running.Go(func() { t.finder.Run(t.ctx) })
 }
+
+func (t *Tunnel) mayReset(verdict policy.Verdict) bool {
+	return verdict.Certain || verdict.Over && !t.seat.Unsure()
+}
+
+// tookLead sends the resets that were left to the partner.
+func (t *Tunnel) tookLead() { t.running.Go(t.reaper.ResetEnded) }
 
 // strayed has the guards follow the seat at once, even while a save of the fence hangs.
 func (t *Tunnel) strayed() {

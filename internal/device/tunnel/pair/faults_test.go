@@ -157,6 +157,14 @@ func TestAStandbyThatWasBehindIsToldOfANewMembersConnection(t *testing.T) {
 	}
 }
 
+func TestANewLeaderIsPromptedOnceToResetWhatHasEnded(t *testing.T) {
+	w := newWorld(t)
+	w.drill()
+	if w.spare.takeovers != 1 {
+		t.Errorf("it was prompted %d times", w.spare.takeovers)
+	}
+}
+
 func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
 	w := newWorld(t)
 	w.addLAN(shared, sharedOnSecond)

@@ -49,9 +49,9 @@ type node struct {
 	// cut is true while it is off the network.
 	cut, holds bool
 	// elsewhere is true while it is on another LAN, and deaf while it has only an uplink.
-	elsewhere, deaf bool
-	received        uint64
-	priority        int
+	elsewhere, deaf     bool
+	received            uint64
+	priority, takeovers int
 	// unopposed counts the ticks for which it has heard no better holder.
 	unopposed int
 	last      envelope.Message
@@ -174,7 +174,7 @@ func (w *world) boot(n *node) {
 	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
 		Filter: n.filter, Send: send, Phones: n, Received: func() uint64 { return n.received },
 		Dir: n.dir, ARP: n, Forwards: func() bool { return !n.noForwarding }, Advertised: n.advertised, Strayed: func() {}, Stamps: wg.NewStamps(0, func() {}),
-		ReachesAfar: func(wire.Key) bool { return !n.noUplink },
+		TookLead: func() { n.takeovers++ }, ReachesAfar: func(wire.Key) bool { return !n.noUplink },
 		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.seat.arming.asker = w

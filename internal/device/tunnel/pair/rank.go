@@ -98,6 +98,8 @@ func (s standing) carries() bool {
 	return s.alone || !standbyWins(s.own, s.partner)
 }
 
+func (s standing) leads() bool { return s.own.Leads && s.carries() }
+
 // announces reports whether this member should keep telling the LAN that the addresses are here. One that
 // has stopped hearing others may be the faulty one, and must not draw the LAN away from its successor.
 func (s standing) announces() bool {
@@ -105,7 +107,7 @@ func (s standing) announces() bool {
 	if s.alone {
 		mayBeDeaf = s.isolated
 	}
-	return s.own.Leads && s.carries() && !mayBeDeaf
+	return s.leads() && !mayBeDeaf
 }
 
 // muteAt returns when this member must stop sending to phones, unless it is judged again before that, or 0 for never.

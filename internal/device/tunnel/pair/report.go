@@ -78,7 +78,7 @@ func (s *Seat) Report() (r Report) {
 	if standby, ok := v.Roster.Standby(s.gateway.Key); ok {
 		r.Standby = standby.Name
 	}
-	if s.standing.own.Leads && s.standing.carries() {
+	if s.standing.leads() {
 		r.Leader = s.self.Name
 	} else if s.standing.partner.Leads && s.partner != nil {
 		r.Leader = s.partner.Name

@@ -53,9 +53,9 @@ type Config struct {
 	Advertised bool
 	// ReachesAfar reports whether a member is reached beyond the LAN, and through no other.
 	ReachesAfar func(wire.Key) bool
-	// Strayed follows each change of Seat.Astray.
-	Strayed func()
-	Stamps  *wg.Stamps
+	// Strayed follows each change of Seat.Astray, and TookLead each start of its leading.
+	Strayed, TookLead func()
+	Stamps            *wg.Stamps
 	// AnswerFrom has what is sent to a phone leave from a shared address, on a link.
 	AnswerFrom func(source netip.Addr, link int, phone netip.AddrPort)
 	Logger     *slog.Logger
@@ -245,6 +245,9 @@ func (s *Seat) tick() (seated bool) {
 	}
 	s.muteAt.Store(int64(s.standing.muteAt(now.Boot)))
 	effects := append(s.follow(was.carries()), s.ask(now.Boot)...)
+	if s.standing.leads() && !was.leads() {
+		effects = append(effects, s.cfg.TookLead)
+	}
 	s.mu.Unlock()
 	for _, effect := range effects {
 		effect()
@@ -327,7 +330,7 @@ func (s *Seat) follow(carried bool) (effects []func()) {
 
 // ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
 func (s *Seat) ask(now time.Duration) (effects []func()) {
-	if s.standing.own.Leads && s.standing.carries() {
+	if s.standing.leads() {
 		for _, phone := range s.mirror.takePhones() {
 			berths := s.lan.berths
 			effects = append(effects, func() { s.call(phone, berths) })
