@@ -57,6 +57,8 @@ type Site struct {
 	ReachesHub bool `cbor:"2,keyasint,omitempty"`
 	// LANs counts the routed ones that it is on, with a shared address or without.
 	LANs int `cbor:"3,keyasint,omitempty"`
+	// Takeovers counts the times that it has taken the lead, and so may have called the phones.
+	Takeovers uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

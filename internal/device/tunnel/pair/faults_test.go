@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/envelope"
 )
 
 var (
@@ -162,6 +163,18 @@ func TestANewLeaderIsPromptedOnceToResetWhatHasEnded(t *testing.T) {
 	w.drill()
 	if w.spare.takeovers != 1 {
 		t.Errorf("it was prompted %d times", w.spare.takeovers)
+	}
+}
+
+func TestALeaderCallsItsPhonesBackAfterItsPartnersBlip(t *testing.T) {
+	w := newWorld(t)
+	w.first.phones, w.spare.cut = []envelope.Phone{{At: netip.AddrPortFrom(scanner, 1)}}, true
+	w.run(2 * time.Second)
+	w.spare.cut = false
+	w.run(2 * time.Second)
+	w.leads(w.first, 2)
+	if w.first.calls != 1 {
+		t.Errorf("it has called %d times", w.first.calls)
 	}
 }
 

@@ -49,9 +49,10 @@ type node struct {
 	// cut is true while it is off the network.
 	cut, holds bool
 	// elsewhere is true while it is on another LAN, and deaf while it has only an uplink.
-	elsewhere, deaf     bool
-	received            uint64
-	priority, takeovers int
+	elsewhere, deaf            bool
+	received                   uint64
+	phones                     []envelope.Phone
+	priority, takeovers, calls int
 	// unopposed counts the ticks for which it has heard no better holder.
 	unopposed int
 	last      envelope.Message
@@ -69,7 +70,8 @@ func (w *world) Now() clock.Time                       { return clock.Time{Boot:
 func (*world) Machine() clock.Machine                  { return clock.Machine{} }
 func (n *node) GatewayKeys() []*ecdh.PrivateKey        { return n.keys }
 func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, keys...) }
-func (*node) PhonesHeard() []envelope.Phone            { return nil }
+func (n *node) PhonesHeard() []envelope.Phone          { return n.phones }
+func (n *node) CallPhone(envelope.Phone)               { n.calls++ }
 func (*node) ForgetPhones()                            {}
 
 func (n *node) Heard(on Assigned, within time.Duration) Landmarks {
@@ -174,7 +176,8 @@ func (w *world) boot(n *node) {
 	n.finder, n.seat = NewFinder(n.filter, send), NewSeat(Config{
 		Filter: n.filter, Send: send, Phones: n, Received: func() uint64 { return n.received },
 		Dir: n.dir, ARP: n, Forwards: func() bool { return !n.noForwarding }, Advertised: n.advertised, Strayed: func() {}, Stamps: wg.NewStamps(0, func() {}),
-		TookLead: func() { n.takeovers++ }, ReachesAfar: func(wire.Key) bool { return !n.noUplink },
+		AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
+		TookLead:   func() { n.takeovers++ }, ReachesAfar: func(wire.Key) bool { return !n.noUplink },
 		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.seat.arming.asker = w
@@ -413,7 +416,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 		{Phones: slices.Repeat([]envelope.Phone{phone}, envelope.MaxHandedPhones)},
 		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},
 	} {
-		h.Site.ReachesHub, h.Site.LANs = true, math.MaxUint16
+		h.Site.ReachesHub, h.Site.LANs, h.Site.Takeovers = true, math.MaxUint16, math.MaxUint8
 		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
 		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {

@@ -92,6 +92,9 @@ type Seat struct {
 	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
 	// level is when it was last on as many LANs as its partner.
 	level time.Duration
+	// rivalled is when it heard of a takeover by its partner, until it has called the phones back.
+	rivalled  time.Duration
+	takeovers uint8
 }
 
 // members are the devices of a pair, as one of them sees it.
@@ -246,6 +249,7 @@ func (s *Seat) tick() (seated bool) {
 	s.muteAt.Store(int64(s.standing.muteAt(now.Boot)))
 	effects := append(s.follow(was.carries()), s.ask(now.Boot)...)
 	if s.standing.leads() && !was.leads() {
+		s.takeovers++
 		effects = append(effects, s.cfg.TookLead)
 	}
 	s.mu.Unlock()
@@ -328,9 +332,16 @@ func (s *Seat) follow(carried bool) (effects []func()) {
 	return nil
 }
 
+// callBackAfter lets a partner's last calls arrive first.
+const callBackAfter = 500 * time.Millisecond
+
 // ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
 func (s *Seat) ask(now time.Duration) (effects []func()) {
 	if s.standing.leads() {
+		if s.rivalled != 0 && now-s.rivalled >= callBackAfter {
+			s.rivalled = 0
+			s.mirror.recall(s.cfg.Phones.PhonesHeard())
+		}
 		for _, phone := range s.mirror.takePhones() {
 			berths := s.lan.berths
 			effects = append(effects, func() { s.call(phone, berths) })
@@ -406,7 +417,7 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
-	site.ReachesHub, site.LANs = s.reachesHub, s.lan.count()
+	site.ReachesHub, site.LANs, site.Takeovers = s.reachesHub, s.lan.count(), s.takeovers
 	if room {
 		site.Neighbours = s.arming.introductions()
 	}
@@ -427,6 +438,9 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 	}
 	if h.Batch != s.told.Batch {
 		s.mirror.take(s.cfg, h)
+	}
+	if h.Site.Takeovers != s.told.Site.Takeovers && s.standing.leads() {
+		s.rivalled = now
 	}
 	s.told, s.partnerNeedsLead = h, reply.Index == envelope.NeedsLead
 	s.arming.meet(h.Site.Neighbours)
