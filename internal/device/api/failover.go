@@ -30,6 +30,8 @@ type Failover struct {
 	Announce bool `json:"announce"`
 	// Listen is true while the daemon wants to know whether the machine hears its LAN.
 	Listen bool `json:"listen"`
+	// Phones are to be told one by one while it announces. They are listed by the shared address on their LAN.
+	Phones map[netip.Addr][]netip.Addr `json:"phones,omitempty"`
 }
 
 // A SharedAddress belongs on a link, where the machine also has an address of its own.

@@ -19,6 +19,7 @@ func (d *Daemon) Failover(_ context.Context, deaf bool) (f api.Failover, _ error
 		f.Addresses = append(f.Addresses, api.SharedAddress{Address: b.Shared, Link: b.Own.Link, Own: b.Own.Addr()})
 	}
 	f.Priority, f.Fallback, f.Announce, f.Listen = orders.Priority, orders.Fallback, orders.Announce, orders.Listen
+	f.Phones = orders.Phones
 	return f, nil
 }
 

@@ -5,6 +5,7 @@ package failover
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -23,8 +24,8 @@ const (
 type vrrp interface {
 	// prioritise fails if it has ended.
 	prioritise(priority int) error
-	// announce tells the LAN that the addresses are here, unless it just has.
-	announce()
+	// announce tells the LAN that the addresses are here, unless it just has. Android drops gratuitous ARP, so each phone is also asked for its own address.
+	announce(phones map[netip.Addr][]netip.Addr)
 	// deaf reports whether a link has brought nothing for too long, while every call has had listen.
 	deaf(listen bool) bool
 	// stop ends it, and releases the addresses.
@@ -63,7 +64,7 @@ func supervise(ctx context.Context, ask func(ctx context.Context, deaf bool) (ap
 			return err
 		}
 		if want.Announce {
-			running.announce()
+			running.announce(want.Phones)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -124,10 +125,10 @@ func (k *keepalived) prioritise(priority int) error {
 }
 
 // announce is not left to keepalived's garp_master_refresh, since that would go on in a machine which can send but not hear.
-func (k *keepalived) announce() {
+func (k *keepalived) announce(phones map[netip.Addr][]netip.Addr) {
 	k.announcing.Do(func() {
 		for _, a := range k.addresses {
-			_ = askARP(a.Link, a.Address, a.Address) // as good as lost on the way
+			_ = askARP(a.Link, a.Address, append([]netip.Addr{a.Address}, phones[a.Address]...)...) // as good as lost on the way
 		}
 	})
 }

@@ -178,6 +178,20 @@ func TestALeaderCallsItsPhonesBackAfterItsPartnersBlip(t *testing.T) {
 	}
 }
 
+func TestANewLeaderTellsEachPhoneOnItsLANForAWhile(t *testing.T) {
+	w := newWorld(t)
+	far, _ := w.far.view.Member(w.far.view.Self)
+	w.first.phones = []envelope.Phone{{Addr: far.Addr, At: netip.AddrPortFrom(scanner, 1)}}
+	w.run(time.Second)
+	w.first.cut = true
+	for _, want := range [][]netip.Addr{{scanner}, nil} {
+		w.run(redirectFor)
+		if got := w.spare.orders(false, false).Phones[shared]; !slices.Equal(got, want) {
+			t.Errorf("it tells %v, want %v", got, want)
+		}
+	}
+}
+
 func TestADeadLANAffectsOnlyItsOwnAddress(t *testing.T) {
 	w := newWorld(t)
 	w.addLAN(shared, sharedOnSecond)

@@ -17,6 +17,8 @@ type Orders struct {
 	Announce bool
 	// Listen is true while it should find out whether it is deaf.
 	Listen bool
+	// Phones are to be told one by one while it announces. They are listed by the shared address on their LAN.
+	Phones map[netip.Addr][]netip.Addr
 }
 
 // Orders is for a caller that obeys them, and asks again several times a second. isolated says that the daemon has no links,
@@ -37,7 +39,19 @@ func (s *Seat) Orders(isolated, deaf bool) (_ Orders, known bool) {
 	if now-s.ticked >= silentAfter { // the daemon has stood still, and may have lost the addresses
 		standing.own.Leads, standing.own.Fit = false, false
 	}
-	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard}, true
+	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard, s.calledNearby()}, true
+}
+
+func (s *Seat) calledNearby() map[netip.Addr][]netip.Addr {
+	phones := map[netip.Addr][]netip.Addr{}
+	for phone := range s.called {
+		for _, b := range s.lan.berths {
+			if b.Own.Contains(phone) {
+				phones[b.Shared] = append(phones[b.Shared], phone)
+			}
+		}
+	}
+	return phones
 }
 
 func (s *Seat) supervised(now time.Duration) bool { return s.polled != 0 && now-s.polled < listenFor }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ecdh"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -95,6 +96,8 @@ type Seat struct {
 	// rivalled is when it heard of a takeover by its partner, until it has called the phones back.
 	rivalled  time.Duration
 	takeovers uint8
+	// called holds when each phone was called, by its address outside the tunnel, for redirectFor.
+	called map[netip.Addr]time.Duration
 }
 
 // members are the devices of a pair, as one of them sees it.
@@ -108,7 +111,7 @@ type members struct {
 // NewSeat returns a Seat that does nothing before Run.
 func NewSeat(cfg Config) *Seat {
 	s := &Seat{cfg: cfg, nonce: newNonce(), born: cfg.Clock.Now().Boot, changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones, cfg.ARP)}
-	s.mirror.heard = map[netip.Addr]envelope.Phone{}
+	s.mirror.heard, s.called = map[netip.Addr]envelope.Phone{}, map[netip.Addr]time.Duration{}
 	cfg.Gate.SetAstray(s.Astray())
 	return s
 }
@@ -332,11 +335,15 @@ func (s *Seat) follow(carried bool) (effects []func()) {
 	return nil
 }
 
+// redirectFor is how long after a call a phone on the LAN is told where the shared address is.
+const redirectFor = 5 * time.Second
+
 // callBackAfter lets a partner's last calls arrive first.
 const callBackAfter = 500 * time.Millisecond
 
 // ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
 func (s *Seat) ask(now time.Duration) (effects []func()) {
+	maps.DeleteFunc(s.called, func(_ netip.Addr, at time.Duration) bool { return now-at >= redirectFor })
 	if s.standing.leads() {
 		if s.rivalled != 0 && now-s.rivalled >= callBackAfter {
 			s.rivalled = 0
@@ -344,6 +351,7 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 		}
 		for _, phone := range s.mirror.takePhones() {
 			berths := s.lan.berths
+			s.called[phone.At.Addr()] = now
 			effects = append(effects, func() { s.call(phone, berths) })
 		}
 	}
