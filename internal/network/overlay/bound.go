@@ -43,7 +43,11 @@ func Bound(c Case) time.Duration {
 	case !c.Split:
 		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
 	case crowded(c.Neighbours, c.Hubs) && c.OnlyTCP:
-		return notice + time.Duration(c.Neighbours*c.Hubs)*timing.CrowdDial + fetch
+		looks := looksPerDial(c.Neighbours, c.Hubs, timing.CrowdDial)
+		if !c.Noticed { // the first looks go by UDP alone
+			looks += 2
+		}
+		return notice + time.Duration(looks)*(crowdRound(c.Neighbours, c.Hubs)+timing.Round) + timeout + fetch
 	case crowded(c.Neighbours, c.Hubs) && roomy(c.Neighbours, c.Hubs):
 		return max(notice+timing.CrowdPass, timing.Pass+timing.CrowdPass) + fetch
 	case crowded(c.Neighbours, c.Hubs):

@@ -38,6 +38,10 @@ func (n *Node) check(p *peer) {
 	if p.unlessEqual && p.due <= n.now && p.digest == n.digest() {
 		p.due = pace.Never
 	}
+	if n.due(p.dialAt) { // the same ask, so that the next look is not put off
+		p.dialAt = pace.Never
+		n.send(p.key, n.report(Ask, p.key, p.nonceAt(p.askedAt)), n.allowed(p, Wide))
+	}
 	if n.due(n.nextAsk(p)) {
 		way := Direct
 		switch late := n.owes(p, lateAfter); {
@@ -117,11 +121,16 @@ func (n *Node) ask(p *peer, way Way) {
 	if p.role == source && n.busy() && !n.voucher {
 		m.Flags |= Busy
 	}
-	if way == Wide && n.isTight(p) && n.footing != stranded { // which may have no UDP, and a connection that has stalled
-		way = Direct
-	}
 	n.gaugeAsk(p.key)
-	n.send(p.key, m, way)
+	n.send(p.key, m, n.allowed(p, way))
+}
+
+// allowed spares a hub that has no room for handshakes.
+func (n *Node) allowed(p *peer, way Way) Way {
+	if way == Wide && n.isTight(p) && n.footing != stranded { // which may have no UDP, and a connection that has stalled
+		return Direct
+	}
+	return way
 }
 
 // nonceAt lets an answer show which ask it is for, so that a replay of it proves nothing.
@@ -254,5 +263,5 @@ func (n *Node) hear(p *peer) {
 	if p.silent && n.isHub[p.key] && !n.near(p.key) {
 		n.recover()
 	}
-	p.heard, p.silent, p.tries = n.now, false, 0
+	p.heard, p.silent, p.tries, p.dialAt = n.now, false, 0, pace.Never
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -28,10 +29,12 @@ func TestKnownIssueOneDevicesWayToOneHubIsFoundLate(t *testing.T) {
 				w.sites[2][0].off, w.sites[3][0].off = true, true
 			}
 			// The way opens just after the laptop has tried it by UDP, which is the worst moment.
-			tried, opened := false, false
+			tried, opened, triedAt := false, false, time.Duration(0)
 			w.drops = func(from, to *device, s Send) bool {
 				if from == laptop && to == hub {
-					opened, tried = opened || tried && (s.Way == Wide || !c.onlyTCP), true
+					again := tried && w.Now() > triedAt+time.Second // and not the same look's turn by TCP
+					opened = opened || again && (s.Way == Wide || !c.onlyTCP)
+					tried, triedAt = true, cmp.Or(triedAt, w.Now())
 				}
 				through := opened && (from == laptop && to == hub || from == hub && to == laptop)
 				return (from.site == cut) != (to.site == cut) && !through

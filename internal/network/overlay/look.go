@@ -40,8 +40,6 @@ const (
 type looking struct {
 	search                           search
 	lookedAt, doubtedAt, recoveredAt time.Duration
-	// dialAt is the next turn by TCP of a device that is one of many.
-	dialAt time.Duration
 }
 
 func (n *Node) findSearch() search {
@@ -116,17 +114,25 @@ func (n *Node) look() {
 	if len(sought) == 0 {
 		return
 	}
-	if n.search >= rescueByUDP {
-		n.dialInTurn(sought)
-	}
 	next := slices.MinFunc(sought, func(a, b *peer) int {
-		return cmp.Or(cmp.Compare(n.turn(a, len(sought)), n.turn(b, len(sought))), cmp.Compare(a.askedAt, b.askedAt))
+		return cmp.Or(cmp.Compare(n.turn(a, len(sought)), n.turn(b, len(sought))), cmp.Compare(a.askedAt, b.askedAt), n.scatter(a, b))
 	})
 	if n.due(n.turn(next, len(sought))) {
 		n.ask(next, n.wayToLook(next))
+		if n.search >= rescueByUDP {
+			n.dialInTurn(next)
+		}
 		n.lookedAt = n.now
 		n.wake(n.now)
 	}
+}
+
+// scatter gives each device of a lost site its own order of hubs, so that one of them soon finds a way that is open to all.
+func (n *Node) scatter(a, b *peer) int {
+	if n.search < rescue {
+		return 0
+	}
+	return cmp.Compare(a.salt, b.salt)
 }
 
 func (n *Node) wayToLook(hub *peer) Way {
@@ -138,17 +144,32 @@ func (n *Node) wayToLook(hub *peer) Way {
 	return Wide
 }
 
-// dialInTurn tries one hub by TCP too. The first turn falls at random, since a whole site is lost at once.
-func (n *Node) dialInTurn(sought []*peer) {
-	gap := time.Duration(n.neighbours) * timing.CrowdDial
-	if n.dialAt == 0 || n.dialAt < n.now-gap {
-		n.dialAt = n.now + time.Duration(n.cfg.Rand.Int64N(int64(gap)))
+// dialInTurn follows a look by UDP. If the hub has long been silent and its turn has come, it is tried by TCP too unless it
+// answers first. So a hub that stalls or returns is not buried in handshakes, however many were looking for it.
+func (n *Node) dialInTurn(hub *peer) {
+	each := timing.CrowdDial
+	if n.inLargeMesh() {
+		each = timing.LargeMeshDial
 	}
-	if n.due(n.dialAt) {
-		next := slices.MinFunc(sought, func(a, b *peer) int { return cmp.Compare(a.dialledAt, b.dialledAt) })
-		n.dialAt, next.dialledAt = n.now+gap, n.now
-		n.ask(next, Wide)
+	every := looksPerDial(n.neighbours, len(n.targets), each)
+	hub.looks++
+	hasTurn := (hub.looks+int(hub.salt>>16))%every == 0 // at a phase of its own, since a whole site is lost at once
+	if hasTurn && n.now-hub.owedSince >= timing.Idle {
+		hub.dialAt = n.now + n.timeout(hub)
 	}
+}
+
+// looksPerDial is how many looks at a hub go to one by TCP, if the whole site may make one of those in each.
+func looksPerDial(neighbours, hubs int, each time.Duration) int {
+	return int(time.Duration(neighbours*hubs)*each/crowdRound(neighbours, hubs)) + 1
+}
+
+// crowdRound is the time between two looks at one hub, by a device that is one of many.
+func crowdRound(neighbours, hubs int) time.Duration {
+	if roomy(neighbours, hubs) {
+		return timing.Pass
+	}
+	return time.Duration(hubs) * crowdGap(neighbours)
 }
 
 // turn is when a hub may be looked at. The looks are spread evenly, so that each of those sought has one in a pass.

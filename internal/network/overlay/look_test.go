@@ -576,3 +576,48 @@ func TestAHubThatWasFoundBehindIsAskedAgainAfterALoss(t *testing.T) {
 	}
 	w.wantBarred(order, 2*time.Second)
 }
+
+func TestASiteOfDozensFindsALaptopsWayOutByTCPInTime(t *testing.T) {
+	for _, c := range []struct{ devices, hubs int }{{28, 3}, {70, 5}, {28, 14}} {
+		w := settled(t, c.hubs, append(slices.Repeat([]int{1}, c.hubs), c.devices)...)
+		w.drops = func(from, to *device, _ Send) bool { return (from.site == c.hubs) != (to.site == c.hubs) }
+		hub, laptop, opened := w.sites[c.hubs-1][0], w.plain(c.hubs), false
+		order := hub.sign()
+		w.pass(time.Minute)
+		w.drops = func(from, to *device, s Send) bool {
+			way := from == laptop && to == hub || from == hub && to == laptop
+			opened = opened || way && from == laptop && s.Way == Wide
+			return (from.site == c.hubs) != (to.site == c.hubs) && (!way || !opened)
+		}
+		w.wantBarred(order, Promise)
+	}
+}
+
+func TestAHubThatAnswersByUDPIsNotDialledByALostSite(t *testing.T) {
+	w := settled(t, 5, 1, 1, 1, 1, 1, 70)
+	w.drops = func(from, to *device, _ Send) bool { return (from.site == 5) != (to.site == 5) }
+	w.pass(time.Minute)
+	hub := w.sites[0][0]
+	w.drops = func(from, to *device, _ Send) bool {
+		return (from.site == 5 || from == hub) != (to.site == 5 || to == hub)
+	}
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return to == hub && !from.border && s.Way == Wide }); n > 70/5 {
+		t.Errorf("it was dialled %d times", n)
+	}
+}
+
+func TestTheDevicesOfALostSiteBeginAtDifferentHubs(t *testing.T) {
+	w := settled(t, 5, 1, 1, 1, 1, 1, 70)
+	first, tries := map[*device]bool{}, map[*device]int{}
+	w.drops = func(from, to *device, _ Send) bool {
+		if from.site == 5 && to.site != 5 && from.search >= rescue && !first[from] {
+			first[from] = true
+			tries[to]++
+		}
+		return (from.site == 5) != (to.site == 5)
+	}
+	w.pass(time.Minute)
+	if len(tries) != 5 {
+		t.Errorf("%d devices began at %d of the 5 hubs", len(first), len(tries))
+	}
+}

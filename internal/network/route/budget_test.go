@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 	"qmesh/internal/proof/sim/simnet"
 )
 
@@ -40,6 +41,29 @@ func TestOnlyOrdersLeasesAndTunnelsExceedACongestedHubsBudget(t *testing.T) {
 			if renewals := c.from.count(packet.Replica); renewals < 100 {
 				t.Errorf("of 100 messages about leases it sent %d", renewals)
 			}
+		}
+	})
+}
+
+func TestAConnectionCarriesNoCopiesOfAnOrderThatItStillHolds(t *testing.T) {
+	noUDP := easy
+	noUDP.NoUDP = true
+	eachSeed(t, []simnet.Uplink{public, noUDP}, []spec{{0, true}, {1, true}}, func(t *testing.T, w *world) {
+		hub, gateway := w.devices[0], w.devices[1]
+		w.link(gateway, hub)
+		sent := func(orders ...byte) int {
+			hub.sent = nil
+			for _, order := range orders {
+				hub.send(gateway, packet.Urgent, []byte{packet.OrderKind, order})
+			}
+			return hub.count(packet.Urgent)
+		}
+		if n := sent(1, 1, 1, 2, 2); n != 2 {
+			t.Errorf("two orders were written %d times", n)
+		}
+		w.wait(timing.Queued)
+		if sent(2) != 1 {
+			t.Error("an order that the connection may have dropped was not repeated")
 		}
 	})
 }

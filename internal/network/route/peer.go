@@ -45,7 +45,8 @@ type peer struct {
 	// turn picks the way to try next.
 	turn int
 	// held waits for a path, or for the peer's record.
-	held []held
+	held     []held
+	streamed streamedOrder
 	tunnel
 	mtu mtu
 	// seen is this device's address as the peer last reported it.

@@ -135,6 +135,9 @@ func (n *Node) hand(p *peer, pkt packet.Packet) bool {
 
 // write puts a packet on the wire, for a hop that is or may be p's.
 func (n *Node) write(p *peer, hop Hop, pkt packet.Packet) {
+	if hop.Stream != 0 && pkt.IsOrder() && len(pkt.Relays) == 0 && !p.streamed.take(n.now, hop, pkt.Body) {
+		return
+	}
 	limit := initialLimit(hop)
 	if hop == p.path.Hop {
 		limit = n.sizeUp(p, &pkt)

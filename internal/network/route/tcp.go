@@ -1,11 +1,13 @@
 package route
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 )
 
 // maxDialled leaves room for two ports at each of a few hundred hubs.
@@ -20,6 +22,24 @@ type dial struct {
 	asked, heard time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
+}
+
+// A streamedOrder is the last order that was written on a peer's connection. A connection repeats
+// what is lost by itself, so further copies would only wait behind the first, and fill the uplink that it needs.
+type streamedOrder struct {
+	stream uint64
+	body   [sha256.Size]byte
+	at     time.Duration
+}
+
+// take reports whether an order is worth writing. A copy is, once the first may have been dropped from the connection's queue.
+func (s *streamedOrder) take(now time.Duration, hop Hop, body []byte) bool {
+	next := streamedOrder{hop.Stream, sha256.Sum256(body), now}
+	if s.stream == next.stream && s.body == next.body && now-s.at < timing.Queued {
+		return false
+	}
+	*s = next
+	return true
 }
 
 // dial returns the connection to an open peer, if there is one. If not, or if it is silent, it races all the peer's ports.
