@@ -81,6 +81,7 @@ type Server struct {
 	// lookups limits the unknown indexes that are compared with every phone's, and shares the handshakes of one address under load.
 	lookups *rate.Limiter
 	shares  ratelimiter.Ratelimiter
+	misses  misses
 
 	mu      sync.Mutex
 	peers   []*peer

@@ -122,7 +122,7 @@ func (s *Server) shake(h handshake) {
 	switch {
 	case reply != nil, loaded && !s.shares.Allow(h.from.Addr()):
 	case h.peer == nil:
-		reply = s.callLost(wg.Receiver(h.message))
+		reply = s.callLost(wg.Receiver(h.message), h.from.Addr())
 	case wg.KindOf(h.message) == wg.Initiation:
 		reply = s.respond(h)
 	default:
@@ -179,7 +179,10 @@ func (s *Server) respond(h handshake) (response []byte) {
 
 // callLost returns an initiation for the phone whose session a restart or a failover has lost, which it would not notice for two minutes.
 // An index can be replayed from any address, so each phone draws at most one in WireGuard's time for a retry.
-func (s *Server) callLost(index uint32) []byte {
+func (s *Server) callLost(index uint32, from netip.Addr) []byte {
+	if !s.misses.allow(s.now(), from) {
+		return nil
+	}
 	view, peers := s.cfg.View(), s.allPeers()
 	for _, m := range view.Roster.AllPhones() {
 		for _, p := range peers {
@@ -191,6 +194,7 @@ func (s *Server) callLost(index uint32) []byte {
 			}
 		}
 	}
+	s.misses.charge(s.now(), from, len(view.Roster.AllPhones()))
 	return nil
 }
 
