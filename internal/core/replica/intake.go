@@ -88,6 +88,13 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 	return in.Result(err)
 }
 
+// Inherit takes what waited at the replica that this one replaces. No other device may hold it.
+func (r *Replica) Inherit(now clock.Time, waiting chain.Bundle) {
+	r.begin(now)
+	_ = r.absorb(r.self, waiting) // most of it was on the disk, and is refused as a repeat
+	r.finish()
+}
+
 // ImportPiece takes one piece of a file, and obeys what a fast path has made of it.
 func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Bar) {
 	r.begin(now)

@@ -47,9 +47,11 @@ func (d *Daemon) reloadIfMisread() {
 		if err != nil { // the disk's warning stands, and the next look tries again
 			return
 		}
+		waiting := d.replica.Ledger().Pending()
 		d.replica, d.disk.misread, d.disk.forfeit = r, false, false
 		d.db.Write(nil, cfg.Seq)
 		d.db.Hold(nil)
+		r.Inherit(now, waiting)
 		if around := d.around.Load(); around != nil {
 			r.Survey(now, *around)
 		}

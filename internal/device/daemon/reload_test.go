@@ -26,12 +26,7 @@ func (f *flakyDisk) Get(key string) ([]byte, error) {
 	return f.Reader.Get(key)
 }
 
-func TestAReplicaThatMissedAReadSavesAgainOnceTheDiskAnswers(t *testing.T) {
-	t.Parallel()
-	m := clinics(t)
-	m.org.Fill(5, 0)
-	g := m.up("clinic-1-gateway")
-	d, stolen := m.up("clinic-1-device-1", g), m.org.Key("clinic-1-device-2")
+func (m *testMesh) missARead(d *testDevice) *flakyDisk {
 	disk := &flakyDisk{Reader: d.db}
 	var err error
 	d.step(func(_ *replica.Replica, now clock.Time) {
@@ -41,11 +36,21 @@ func TestAReplicaThatMissedAReadSavesAgainOnceTheDiskAnswers(t *testing.T) {
 		d.replica.Ledger().Record(2)
 	})
 	m.must(err)
+	return disk
+}
+
+func TestAReplicaThatMissedAReadSavesAgainOnceTheDiskAnswers(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	m.org.Fill(5, 0)
+	g := m.up("clinic-1-gateway")
+	d, stolen := m.up("clinic-1-device-1", g), m.org.Key("clinic-1-device-2")
+	disk := m.missARead(d)
 	_, _ = d.Import(t.Context(), m.order(stolen).Encode())
 	m.await("it warns", func() bool { return d.warns("read again") })
 	disk.failing.Store(false)
 	added := m.org.Append(m.org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
-	_, err = g.Import(t.Context(), chain.Bundle{Log: m.org.Scope.Log, Records: []chain.Record{added}}.Encode())
+	_, err := g.Import(t.Context(), chain.Bundle{Log: m.org.Scope.Log, Records: []chain.Record{added}}.Encode())
 	m.must(err)
 	m.await("it saves what its link brings", func() bool {
 		s, err := d.Status(t.Context())
@@ -54,6 +59,23 @@ func TestAReplicaThatMissedAReadSavesAgainOnceTheDiskAnswers(t *testing.T) {
 	if !d.View().IsBarred(stolen) || d.warns("can be saved") {
 		t.Error("it has forgotten the bar, or still warns")
 	}
+}
+
+func TestAnOrderThatCameDuringAFailedReadIsKept(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	m.org.Fill(5, 0)
+	d := m.up("clinic-1-gateway")
+	disk := m.missARead(d)
+	_, _ = d.Import(t.Context(), m.order(m.org.Key("clinic-1-device-2")).Encode())
+	m.await("it warns", func() bool { return d.warns("read again") })
+	disk.failing.Store(false)
+	m.await("it has reloaded", func() bool { return !d.db.Held() })
+	d.step(func(r *replica.Replica, _ clock.Time) {
+		if len(r.Unproven()) > 0 {
+			t.Error("it has lost the order, which no other device holds")
+		}
+	})
 }
 
 func TestStatementsThatCannotBeReadAreNotWrittenOver(t *testing.T) {
