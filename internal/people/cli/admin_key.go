@@ -66,14 +66,13 @@ func (a *app) newPassphrase(ctx context.Context) (string, error) {
 
 func (a *app) recoverCommand() *cobra.Command {
 	var keyFile string
-	var ofDesk bool
+	var ofDesk, force bool
 	cmd := a.withYes(&cobra.Command{
 		Use:   "recover {--key FILE | --desk}",
 		Short: "Rebuild a key's vote record from the mesh",
 		Long: `Start a vote record for a key that has none, or whose record is damaged, and fill
 it with the key's votes that this device holds. A key made by ssh-keygen or on a
-hardware token needs this once. So does one that was restored or copied, unless
-every device answers when it next signs.
+hardware token needs this once. So does one that was restored or copied.
 
 A vote that has not reached this device cannot be recovered, and signing over it
 freezes the log until the admins pardon you. So use a connected device, after
@@ -81,6 +80,9 @@ every device at which you signed lately has been in touch.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			if err := checkNotRestored(ctx, svc); err != nil && !force {
+				return err
+			}
 			if ofDesk {
 				return a.recoverDesk(ctx, svc)
 			}
@@ -113,6 +115,7 @@ every device at which you signed lately has been in touch.`,
 	})
 	keyFlag(cmd, &keyFile)
 	cmd.Flags().BoolVar(&ofDesk, "desk", false, "let this device's desk vote again, after a restore")
+	cmd.Flags().BoolVar(&force, "force", false, "recover even at a restored device, which can fork the log if that lacks a vote")
 	cmd.MarkFlagsOneRequired("key", "desk")
 	cmd.MarkFlagsMutuallyExclusive("key", "desk")
 	return cmd

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 )
 
 // mustAnswer returns how many of a set of sealers it takes to seal. A restored one may wait for more than a quorum.
@@ -64,4 +65,14 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earl
 		return err
 	}
 	return s.svc.Attend(ctx, attendance)
+}
+
+// checkNotRestored keeps a restored key and a restored voucher from vouching for each other.
+func checkNotRestored(ctx context.Context, svc api.Service) error {
+	status, err := svc.Status(ctx)
+	if err != nil || !status.Restored {
+		return err
+	}
+	return withNext(errors.New("this device was restored too, and may lack the same votes"),
+		"run this again once it has a lease; if too few admins have kept their records for that, switch on every device and add --force")
 }
