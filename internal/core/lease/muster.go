@@ -77,3 +77,18 @@ func (k *Keeper) stepMuster() time.Duration {
 	m.due = now + musterEvery
 	return m.due
 }
+
+// Lag returns how far this device's clock is behind the latest of some vouchers', and whether all have answered.
+// One that was restored too gives no date.
+func (k *Keeper) Lag(vouchers []wire.Key) (lag time.Duration, known bool) {
+	for _, voucher := range vouchers {
+		_, restored := k.recovering[voucher]
+		switch theirs := k.calendar.clocks[voucher]; {
+		case theirs != 0:
+			lag = max(lag, time.Duration(theirs-k.ownClock())*time.Millisecond)
+		case !restored:
+			return 0, false
+		}
+	}
+	return lag.Truncate(time.Second), len(vouchers) > 0
+}

@@ -80,6 +80,16 @@ func (v *vouching) fresh(vote chain.Vote) bool {
 	return v.castHere(vote) || v.castSince(vote, v.endorsement.started)
 }
 
+// freshToWitnesses goes by the clocks of vouchers that kept their disks, since this one's may have resumed from the backup.
+func (v *vouching) freshToWitnesses(vote chain.Vote) bool {
+	s := v.seat(v.r.ledger.Head().Vouchers().ID)
+	if v.keeper == nil || s == nil {
+		return false
+	}
+	lag, known := v.keeper.Lag(s.voucher.Heard())
+	return known && v.castSince(vote, v.endorsement.started+lag)
+}
+
 // recent reports whether a vote may be fresh, if its admin's clock is behind.
 func (v *vouching) recent(vote chain.Vote) bool {
 	return v.castHere(vote) || v.castSince(vote, v.endorsement.started-clocksDiffer)
@@ -94,8 +104,10 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 		return 0, true
 	}
 	for _, n := range v.endorsing(v.fresh) {
-		e.given, e.parent = true, n.Header.Position-1
 		e.alone = v.reseats(n) || lists.Every(n.Votes, v.castHere)
+		if e.alone || lists.Every(n.Votes, v.freshToWitnesses) {
+			e.given, e.parent = true, n.Header.Position-1
+		}
 		if e.alone {
 			return 0, true
 		}

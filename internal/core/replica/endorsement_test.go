@@ -218,3 +218,20 @@ func TestAdminsWhoRaceAfterAttendingLeaveNoDoubt(t *testing.T) {
 	g.voteInTurn(m.opener(), g.time().Wall, admins...)
 	m.await("it has a lease", 10*time.Second, g.leased)
 }
+
+func TestVotesFromElsewhereAreDatedByTheWitnessesClock(t *testing.T) {
+	for _, behind := range []time.Duration{0, time.Hour} {
+		m := newMesh(t, 3, 2)
+		gateways, _ := m.clinics(3, 1)
+		for _, g := range gateways[:2] {
+			g.behind = behind
+			g.restore(g.disk.Backup())
+		}
+		m.link(gateways[2], gateways[:2]...)
+		m.run(5*time.Second, nil)
+		gateways[2].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), gateways[0].time().Wall)
+		if woke := m.run(time.Minute, gateways[0].leased); woke != (behind == 0) {
+			t.Errorf("with votes and clocks that are %v old, leased is %t", behind, woke)
+		}
+	}
+}

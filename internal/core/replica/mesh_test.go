@@ -38,7 +38,8 @@ type task struct {
 }
 
 type device struct {
-	*replica.Replica // nil while it is off
+	*replica.Replica               // nil while it is off
+	behind           time.Duration // its wall clock
 	m                *mesh
 	name             string
 	key              wire.Key
@@ -92,7 +93,7 @@ func (m *mesh) startOn(name string, disk store.Batch) *device {
 }
 
 func (d *device) time() clock.Time {
-	return clock.Time{Boot: d.m.now, Slept: d.slept, Wall: time.Unix(1_800_000_000, 0).Add(d.m.now)}
+	return clock.Time{Boot: d.m.now, Slept: d.slept, Wall: time.Unix(1_800_000_000, 0).Add(-d.behind + d.m.now)}
 }
 
 func (d *device) open() (*replica.Replica, error) {

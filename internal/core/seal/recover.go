@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
@@ -57,6 +58,9 @@ func Witnesses(sealers, q int, restored bool) int {
 
 // Endorse says that something else has shown the log to be current, so that a restored voucher needs only so many witnesses of that.
 func (v *Voucher) Endorse(witnesses int) { v.recovery.proof = min(v.recovery.proof, witnesses) }
+
+// Heard returns the others that have answered a poll. A restored one does so only once it is proven.
+func (v *Voucher) Heard() []wire.Key { return slices.DeleteFunc(slices.Clone(v.others), v.unheard) }
 
 // stroll polls one voucher at a time, so slowly that the whole mesh polls at most 200 a second.
 func (v *Voucher) stroll(now time.Duration) time.Duration {
