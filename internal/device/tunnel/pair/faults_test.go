@@ -168,12 +168,14 @@ func TestANewLeaderIsPromptedOnceToResetWhatHasEnded(t *testing.T) {
 
 func TestALeaderCallsItsPhonesBackAfterItsPartnersBlip(t *testing.T) {
 	w := newWorld(t)
-	w.first.phones, w.spare.cut = []envelope.Phone{{At: netip.AddrPortFrom(scanner, 1)}}, true
+	w.first.phones = []envelope.Phone{{At: netip.AddrPortFrom(scanner, 1)}}
+	w.run(time.Second)
+	w.spare.cut = true
 	w.run(2 * time.Second)
-	w.spare.cut = false
-	w.run(2 * time.Second)
+	w.first.phones, w.spare.cut = nil, false
+	w.run(10 * time.Second)
 	w.leads(w.first, 2)
-	if w.first.calls != 1 {
+	if w.first.calls != 2 {
 		t.Errorf("it has called %d times", w.first.calls)
 	}
 }

@@ -27,6 +27,8 @@ type mirror struct {
 	notes    []policy.Opening
 	// sent holds the phones as the partner has been told of them, and heard as it has told of them.
 	sent, heard map[netip.Addr]envelope.Phone
+	// known holds where either last heard each.
+	known map[netip.Addr]envelope.Phone
 }
 
 // restart has everything sent afresh.
@@ -55,7 +57,7 @@ func (m *mirror) next(cfg Config, query envelope.Message, now time.Duration) env
 func (m *mirror) movedPhones(all []envelope.Phone) (moved []envelope.Phone) {
 	for _, phone := range all {
 		if m.sent[phone.Addr] != phone && len(moved) < envelope.MaxHandedPhones {
-			m.sent[phone.Addr], moved = phone, append(moved, phone)
+			m.sent[phone.Addr], m.known[phone.Addr], moved = phone, phone, append(moved, phone)
 		}
 	}
 	return moved
@@ -66,7 +68,7 @@ func (m *mirror) take(cfg Config, h envelope.Handover) {
 	pass.Mirror(h.Notes)
 	for _, phone := range h.Phones {
 		if _, member := cfg.View().Roster.ByAddr(phone.Addr); member {
-			m.heard[phone.Addr] = phone
+			m.heard[phone.Addr], m.known[phone.Addr] = phone, phone
 		}
 	}
 }
@@ -77,6 +79,9 @@ func (m *mirror) recall(phones []envelope.Phone) {
 		m.heard[phone.Addr] = cmp.Or(m.heard[phone.Addr], phone)
 	}
 }
+
+// recallAll adds every phone that either has heard, whether or not it has a session here.
+func (m *mirror) recallAll() { maps.Copy(m.heard, m.known) }
 
 // takePhones returns those that the partner has told of, once.
 func (m *mirror) takePhones() []envelope.Phone {

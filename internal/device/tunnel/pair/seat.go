@@ -93,8 +93,8 @@ type Seat struct {
 	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
 	// level is when it was last on as many LANs as its partner.
 	level time.Duration
-	// rivalled is when it heard of a takeover by its partner, until it has called the phones back.
-	rivalled  time.Duration
+	// callBacks are when the phones are to be called away from a partner that has led too.
+	callBacks []time.Duration
 	takeovers uint8
 	// called holds when each phone was called, by its address outside the tunnel, for redirectFor.
 	called map[netip.Addr]time.Duration
@@ -112,6 +112,7 @@ type members struct {
 func NewSeat(cfg Config) *Seat {
 	s := &Seat{cfg: cfg, nonce: newNonce(), born: cfg.Clock.Now().Boot, changed: make(chan struct{}, 1), arming: newArming(cfg.Dir, cfg.Phones, cfg.ARP)}
 	s.mirror.heard, s.called = map[netip.Addr]envelope.Phone{}, map[netip.Addr]time.Duration{}
+	s.mirror.known = map[netip.Addr]envelope.Phone{}
 	cfg.Gate.SetAstray(s.Astray())
 	return s
 }
@@ -338,16 +339,16 @@ func (s *Seat) follow(carried bool) (effects []func()) {
 // redirectFor is how long after a call a phone on the LAN is told where the shared address is.
 const redirectFor = 5 * time.Second
 
-// callBackAfter lets a partner's last calls arrive first.
-const callBackAfter = 500 * time.Millisecond
+// callBackAfter lets a partner's last calls arrive first, and callBackAgain those that had to wait for a route.
+const callBackAfter, callBackAgain = 500 * time.Millisecond, 2500 * time.Millisecond
 
 // ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
 func (s *Seat) ask(now time.Duration) (effects []func()) {
 	maps.DeleteFunc(s.called, func(_ netip.Addr, at time.Duration) bool { return now-at >= redirectFor })
 	if s.standing.leads() {
-		if s.rivalled != 0 && now-s.rivalled >= callBackAfter {
-			s.rivalled = 0
-			s.mirror.recall(s.cfg.Phones.PhonesHeard())
+		if len(s.callBacks) > 0 && now >= s.callBacks[0] {
+			s.callBacks = s.callBacks[1:]
+			s.mirror.recallAll()
 		}
 		for _, phone := range s.mirror.takePhones() {
 			berths := s.lan.berths
@@ -447,8 +448,9 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 	if h.Batch != s.told.Batch {
 		s.mirror.take(s.cfg, h)
 	}
-	if h.Site.Takeovers != s.told.Site.Takeovers && s.standing.leads() {
-		s.rivalled = now
+	mayHaveLed := reply.Claim.Leads || h.Site.Takeovers != s.told.Site.Takeovers || s.standing.tookOver && !s.standing.partnerHeard
+	if mayHaveLed && s.standing.own.Leads {
+		s.callBacks = []time.Duration{now + callBackAfter, now + callBackAgain}
 	}
 	s.told, s.partnerNeedsLead = h, reply.Index == envelope.NeedsLead
 	s.arming.meet(h.Site.Neighbours)

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"slices"
 	"sync"
+	"time"
 
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/wg"
@@ -74,7 +75,13 @@ func (t *Table) PhonesHeard() (phones []envelope.Phone) {
 func (t *Table) CallPhone(phone envelope.Phone) {
 	m, ok := t.cfg.View().Roster.ByAddr(phone.Addr)
 	if i := slices.Index(t.keyTags(), phone.Gateway); ok && m.Phone() && i >= 0 {
-		t.Peer(m).callAt(packet.Remote{Key: phone.Hub, Addr: phone.At}, i)
+		p := t.Peer(m)
+		p.act(func(now time.Duration) {
+			if p.initiating != nil && now-p.initiating.began >= recallAfter { // the phone ignores a call that is dated before the partner's
+				p.stopInitiating()
+			}
+		})
+		p.callAt(packet.Remote{Key: phone.Hub, Addr: phone.At}, i)
 	}
 }
 

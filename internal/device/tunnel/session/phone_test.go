@@ -307,3 +307,20 @@ func TestAGatewayWhoseClockIsPutBackStillCallsItsPhonesAfterARestart(t *testing.
 		s.SendDown(time.Second)
 	})
 }
+
+func TestACallForAPairReplacesOneThatHasGoneUnanswered(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		s := NewStock(t)
+		s.SendUp(time.Second)
+		sessions := s.Gateway.Sessions()
+		phone := sessions.PhonesHeard()[0]
+		Must(0, s.IpcSet("replace_peers=true\n"))
+		for range 2 {
+			sessions.CallPhone(phone)
+			time.Sleep(time.Second)
+		}
+		if _, calls := s.Initiations(); calls != 2 {
+			t.Errorf("the gateway has made %d calls", calls)
+		}
+	})
+}
