@@ -17,6 +17,8 @@ const (
 	guesses = 4
 	// After visitAfter answers with one digest that is not this device's, datagrams have done what they can.
 	visitAfter = 3
+	// An order against over manyKeys leaves their list to a link. Its receiver stays behind until that has come, and quick repeats would crowd it out.
+	manyKeys = 128
 )
 
 // resend repeats orders with an ask, since a spare copy costs less than the wait for a repair.
@@ -65,6 +67,9 @@ func (n *Node) trade(to wire.Key, theirs Digest) {
 		return
 	}
 	if n.uplink.level > 0 && n.now-p.tradedAt < gaugeFor { // the last copies may still be in the queue
+		return
+	}
+	if n.digest().beyond(theirs) > manyKeys && n.now-p.tradedAt < timing.FirstPass && p.tradedAt > n.spreadAt {
 		return
 	}
 	p.tradedAt = n.now
