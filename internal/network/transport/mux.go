@@ -249,7 +249,10 @@ func (m *Mux) SetLinks(links route.Links) {
 }
 
 // ViewChanged is route.Node's.
-func (m *Mux) ViewChanged() { m.step(m.node.ViewChanged) }
+func (m *Mux) ViewChanged() {
+	m.noteRemovedGateways()
+	m.step(m.node.ViewChanged)
+}
 
 // Changed fires when Surroundings may have changed.
 func (m *Mux) Changed() <-chan struct{} { return m.changed }

@@ -1,12 +1,14 @@
 package transport_test
 
 import (
+	"fmt"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/network/packet"
 )
@@ -31,6 +33,43 @@ func TestOnlyARemovedGatewayIsToldAndNotOften(t *testing.T) {
 		}
 		if atGateway.Load() == 0 || atLaptop.Load() > 0 || told.Load() > 3 {
 			t.Errorf("%d notices in 5 s; the gateway got %d bytes, and the laptop %d", told.Load(), atGateway.Load(), atLaptop.Load())
+		}
+	})
+}
+
+func TestAGatewayIsToldThoughTheRosterHasForgottenItsPlace(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		m, hub, gateway, laptop := trio(t, easy, easy)
+		v := *hub.view.Load()
+		var others []chaintest.Device
+		for i := range roster.MaxPlaces {
+			others = append(others, chaintest.Device{Name: fmt.Sprint("old-", i), Networks: []string{"old"}})
+		}
+		org := chaintest.New(chaintest.Spec{Seed: 9, Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 1)})
+		enrol := org.Add(others...)
+		enrol.Edit = []roster.MemberEdit{{Key: gateway.key, AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}}}
+		v.Roster, _ = v.Roster.Apply(enrol)
+		hub.view.Store(new(v))
+		hub.ViewChanged()
+		v.Roster, _ = v.Roster.Apply(roster.Change{Remove: []wire.Key{gateway.key, laptop.key}})
+		for _, d := range others {
+			v.Roster, _ = v.Roster.Apply(roster.Change{Remove: []wire.Key{org.Key(d.Name)}})
+		}
+		hub.view.Store(&v)
+		hub.ViewChanged()
+		if v.Roster.WasGateway(gateway.key) {
+			t.Fatal("the roster still remembers it")
+		}
+		var toGateway, toLaptop atomic.Bool
+		hub.HandleRemoved(func(key wire.Key) []byte {
+			map[wire.Key]*atomic.Bool{gateway.key: &toGateway, laptop.key: &toLaptop}[key].Store(true)
+			return nil
+		})
+		gateway.Try(hub.key, packet.Gossip, m.message(100), true)
+		laptop.Try(hub.key, packet.Gossip, m.message(100), true)
+		time.Sleep(time.Second)
+		if !toGateway.Load() || toLaptop.Load() {
+			t.Errorf("told the gateway: %v; told the laptop: %v", toGateway.Load(), toLaptop.Load())
 		}
 	})
 }
