@@ -40,7 +40,14 @@ func takesAway(news chain.News) bool {
 	})
 }
 
+func onlySetsOwner(e roster.MemberEdit) bool {
+	return reflect.DeepEqual(e, roster.MemberEdit{Key: e.Key, Owner: e.Owner})
+}
+
 func onlyAddsOrRemoves(c roster.Change) bool {
+	if lists.Every(c.Edit, onlySetsOwner) { // no rule names an owner
+		c.Edit = nil
+	}
 	return reflect.DeepEqual(c, roster.Change{
 		Add: c.Add, Remove: c.Remove, Replaces: c.Replaces, Replacements: c.Replacements, Secret: c.Secret, Warrant: c.Warrant,
 		Nonce: c.Nonce, Base: c.Base, Seen: c.Seen, Follows: c.Follows, Made: c.Made, Reason: c.Reason,
