@@ -27,6 +27,11 @@ func LeaverReason(owner, more string) string {
 	return strings.TrimSuffix(leaverPrefix+owner+"; "+more, "; ")
 }
 
+// SaysLeft reports whether a reason is a LeaverReason for a person.
+func SaysLeft(reason, owner string) bool {
+	return owner != "" && strings.HasPrefix(strings.ToLower(reason+"; "), strings.ToLower(leaverPrefix+owner+"; "))
+}
+
 // DelegatedReason returns the reason for a delegate's change. Its own may be empty.
 func DelegatedReason(delegate, own string) string {
 	return strings.TrimSuffix(delegatePrefix+delegate+"; "+own, "; ")

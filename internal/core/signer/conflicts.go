@@ -101,6 +101,9 @@ func conflictLines(r *roster.Roster, c roster.Conflict, first, second string, se
 func overtakenBy(l *chain.Ledger, tip *chain.Node, c roster.Change) (found []Conflict) {
 	r := tip.Roster
 	for _, other := range savedSince(l, tip, c.Base) {
+		if other.OnlyRemoves() {
+			continue
+		}
 		var parts []roster.Change
 		for _, edit := range r.Difference(c).Networks {
 			rewritten := slices.ContainsFunc(other.Networks, func(o roster.NetworkEdit) bool { return o.Name == edit.Name && (o.Rules != nil || o.EditsRules()) })
@@ -131,9 +134,7 @@ type savedChange struct {
 func savedSince(l *chain.Ledger, tip *chain.Node, position uint64) (all []savedChange) {
 	take := func(changes []roster.Change) {
 		for i := range changes {
-			if !changes[i].OnlyRemoves() {
-				all = append(all, savedChange{changes[i], ID(&changes[i])})
-			}
+			all = append(all, savedChange{changes[i], ID(&changes[i])})
 		}
 	}
 	head := l.Head()

@@ -36,11 +36,17 @@ func (s *Session) makeForecast() forecast {
 	return f
 }
 
-// Misapplied refuses an undecided item that the log would not apply as it is shown, after those that wait ahead of it.
-// It never holds up a removal, or a change of who may sign or seal that the others have to wait for.
+// Misapplied refuses an undecided item that the log would not apply as it is shown, after those that wait ahead of it,
+// or that would keep a leaver in. It holds up no other removal, and no change of who may sign or seal that the others have to wait for.
 func (s *Session) Misapplied(item Item) error {
 	c := item.Change()
-	if item.Settled() || item.Reseat || s.Frozen || len(c.Remove) > 0 || c.Seen == 0 {
+	if item.Settled() || item.Reseat || s.Frozen {
+		return nil
+	}
+	if err := s.outlastsALeaver(c); err != nil {
+		return err
+	}
+	if len(c.Remove) > 0 || c.Seen == 0 {
 		return nil
 	}
 	if s.surveyed == nil || s.forecast.of != s.surveyed {

@@ -211,6 +211,9 @@ func (p *previewer) replacement(added roster.Member) {
 		return
 	}
 	p.say("%s gets a new address, and is in %s", m.Name, some(slices.Clone(m.Networks)))
+	if m.Owner != added.Owner {
+		p.say("%s is owned by %q", m.Name, m.Owner)
+	}
 	if len(m.Tags) > 0 {
 		p.say("%s is tagged %s", m.Name, list(m.Tags))
 	}

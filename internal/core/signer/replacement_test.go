@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -133,6 +135,36 @@ func TestNoAdminApprovesWhatTheLogWouldMisapply(t *testing.T) {
 		e, _ := w.leftOut(3, id)
 		if err := w.begin(3, w.mesh).Misapplied(w.item(id)); (err != nil) != (format == 4) || (e.Why != "") != (format == 4) {
 			t.Errorf("in format %d an approver gets %v, and %q", format, err, e.Why)
+		}
+	}
+}
+
+func TestNoChangeBesideALeaversRemovalGivesThatPersonADevice(t *testing.T) {
+	for _, saved := range []bool{false, true} {
+		w := newWorld(t, 9, 0)
+		owning := func(device, owner string) roster.Change {
+			return roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(device), Owner: &owner}}}
+		}
+		w.land(owning(laptop, "ann; b"), 1, 2, 3, 4, 5)
+		leaves, another, handedOn := w.remove(laptop), w.add("another"), w.replace(laptop, "bobs")
+		leaves.Reason, another.Add[0].Owner, handedOn.Add[0].Owner = removal.LeaverReason("Ann; B", "retired"), "ann; b", "bob"
+		refused := map[string]bool{}
+		var sites []*chain.Ledger
+		for i, c := range []roster.Change{handedOn, w.replace(laptop, "new"), another, owning("clinic-2-device-1", "ann; b")} {
+			sites = append(sites, w.mesh.Clone())
+			refused[w.propose(6+i, sites[i], c)] = i > 0
+		}
+		id := w.propose(1, w.mesh, leaves)
+		if saved {
+			w.approve(w.mesh, id, 2, 3, 4, 5)
+		}
+		for _, site := range sites {
+			w.sync(site)
+		}
+		for id, want := range refused {
+			if err := w.begin(3, w.mesh).Misapplied(w.item(id)); (err != nil) != want {
+				t.Errorf("saved %v: an approver of %q gets %v", saved, w.item(id).Summary, err)
+			}
 		}
 	}
 }
