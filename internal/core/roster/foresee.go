@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,32 +9,44 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// Foresee returns the roster after a change, and refuses the change if the log would misapply it there, for want of
-// history or for its format. It is for tools, before anyone signs: an entry is applied whatever comes of it.
-func (r *Roster) Foresee(c Change) (after *Roster, err error) {
-	after, problems := r.Apply(c)
+// A Forecast is what some waiting changes would come to. One entry may have to carry them all, so they share its budget.
+// It is for tools, before anyone signs: an entry is applied whatever comes of it.
+type Forecast struct {
+	After *Roster
+	work  budget
+}
+
+// Forecast returns that of no change.
+func (r *Roster) Forecast() Forecast { return Forecast{r, entryBudget} }
+
+// Then adds a change, and refuses it if the log would misapply it there, for want of history or budget, or for its format.
+func (f Forecast) Then(c Change) (Forecast, error) {
+	next, problems := f.try(c, false)
 	if c.Seen == 0 {
-		return after, nil
+		return next, nil
 	}
-	if err := guesswork(problems); err != nil {
-		return after, err
+	if err := cmp.Or(guesswork(problems), f.After.lostTrackOf(&c)); err != nil || f.After.Format() >= MergeFormat {
+		return next, err
 	}
-	if key, lost := r.lostTrackOf(&c); lost {
-		return after, fmt.Errorf("%w: %s was removed too long ago to tell what has its rules now; propose this afresh once what waits is accepted", ErrOverruled, r.Label(key))
-	}
-	if r.Format() >= MergeFormat {
-		return after, nil
-	}
-	d := r.newDraft()
-	d.trial = true
-	meant, problems := d.applyAll(r.Authority(), []Change{c})
-	if !SameAccess(after, meant) || !slices.EqualFunc(after.Closed(), meant.Closed(), Vacancy.Same) {
-		return after, fmt.Errorf("%w: after the changes ahead of it, a log in format %d would not do as this says; propose it afresh once they are accepted", ErrOldFormat, r.Format())
+	meant, problems := f.try(c, true)
+	if !SameAccess(next.After, meant.After) || !slices.EqualFunc(next.After.Closed(), meant.After.Closed(), Vacancy.Same) {
+		return next, f.After.errMisapplied()
 	}
 	if len(c.Networks) > 0 {
-		return after, guesswork(problems)
+		return next, guesswork(problems)
 	}
-	return after, nil
+	return next, nil
+}
+
+func (f Forecast) try(c Change, exactly bool) (Forecast, []error) {
+	d := f.After.newDraft()
+	d.work, d.trial = f.work, exactly
+	after, problems := d.applyAll(f.After.Authority(), []Change{c})
+	return Forecast{after, d.work}, problems
+}
+
+func (r *Roster) errMisapplied() error {
+	return fmt.Errorf("%w: after the changes ahead of it, a log in format %d would not do as this says; propose it afresh once they are accepted", ErrOldFormat, r.Format())
 }
 
 // guesswork returns the first problem that comes from the limits of merging.
@@ -46,17 +59,17 @@ func guesswork(problems []error) error {
 	return nil
 }
 
-// lostTrackOf finds a device whose rule a change withdraws, and which may have left that rule to a successor that r has forgotten.
-func (r *Roster) lostTrackOf(c *Change) (wire.Key, bool) {
+// lostTrackOf refuses to withdraw the rule of a device which may have left that rule to a successor that r has forgotten.
+func (r *Roster) lostTrackOf(c *Change) error {
 	for _, e := range r.Forward(c).Networks {
 		n, _ := r.Network(e.Name)
 		for _, rule := range missingFrom(n.Rules, e.Revoke) {
 			for _, key := range []wire.Key{rule.From.Device, rule.To.Device} {
 				if _, known := r.Place(key); !known && r.isRemoved(key) {
-					return key, true
+					return fmt.Errorf("%w: %s was removed too long ago to tell what has its rules now; propose this afresh once what waits is accepted", ErrOverruled, r.Label(key))
 				}
 			}
 		}
 	}
-	return wire.Key{}, false
+	return nil
 }

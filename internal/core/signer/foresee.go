@@ -13,20 +13,20 @@ type forecast struct {
 	of *Situation
 	// faults says, by id, why an item must not be approved.
 	faults map[wire.Hash]error
-	after  *roster.Roster
+	after  roster.Forecast
 }
 
 func (s *Session) makeForecast() forecast {
 	waiting := s.Beside()
-	f := forecast{of: s.surveyed, faults: map[wire.Hash]error{}, after: s.Tip.Roster}
+	f := forecast{of: s.surveyed, faults: map[wire.Hash]error{}, after: s.Tip.Roster.Forecast()}
 	for i, item := range waiting {
 		var err error
-		f.after, err = f.after.Foresee(item.Change())
+		f.after, err = f.after.Then(item.Change())
 		f.faults[item.id] = err
 		if err == nil || !item.Settled() {
 			continue
 		}
-		if _, alone := s.Tip.Roster.Foresee(item.Change()); alone != nil {
+		if _, alone := s.Tip.Roster.Forecast().Then(item.Change()); alone != nil {
 			continue
 		}
 		for _, ahead := range waiting[:i] { // nobody can stop it, so it has to pass them
@@ -54,7 +54,7 @@ func (s *Session) Misapplied(item Item) error {
 	}
 	err, waits := s.forecast.faults[item.id]
 	if !waits {
-		_, err = s.forecast.after.Foresee(c)
+		_, err = s.forecast.after.Then(c)
 	}
 	return err
 }
