@@ -97,7 +97,7 @@ func TestNeitherOrderNorABulkEditAltersWhatTwoChangesDo(t *testing.T) {
 		bulk, both := bulkEdit(r), inTurn(r, a, b)
 		undone, _ := judge(r, both, []roster.Change{a, b})
 		switch late := inTurn(r, bulk, a, b); {
-		case undone != "" && undone != "first in 192.168.1.0/24": // a replacement only lends that to a standby, if there is one
+		case undone != "":
 			t.Fatalf("seed %d: %q was taken away, and is granted: %+v %+v", seed, undone, a, b)
 		case !sameOutcome(both, inTurn(r, b, a)):
 			t.Fatalf("seed %d: the order matters: %+v %+v", seed, a, b)

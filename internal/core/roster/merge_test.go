@@ -270,12 +270,28 @@ func facts(r *roster.Roster) map[string]bool {
 // succeeds reports whether one change replaces the device that another removes, which is no undoing.
 func succeeds(c, removal roster.Change) bool { return slices.Contains(removal.Remove, c.Replaces) }
 
+// lent returns the routes that a gateway's replacement alone leaves to its standby, if another change retires that standby.
+func lent(r *roster.Roster, c, other roster.Change) (routes []string) {
+	standby, paired := r.Standby(c.Replaces)
+	if !paired || !slices.ContainsFunc(other.Edit, func(e roster.MemberEdit) bool { return e.Key == standby.Key && e.DropRoutes != nil }) {
+		return nil
+	}
+	gateway := r.Principal(standby)
+	for _, route := range gateway.Routes {
+		routes = append(routes, fmt.Sprint(gateway.Name, " in ", route))
+	}
+	return routes
+}
+
 // judge compares the result of two changes with what each does alone. It returns
 // something that one took away and is granted, and something that one granted and is lost.
 func judge(r, result *roster.Roster, pair []roster.Change) (undone, lost string) {
 	before, both := facts(r), facts(result)
 	for i, c := range pair {
 		alone := facts(inTurn(r, c))
+		for _, fact := range lent(r, c, pair[1-i]) {
+			alone[fact] = true
+		}
 		// A first rule closes an open network without taking its traffic from another first rule.
 		first := len(c.Networks) > 0 && !c.Networks[0].Only && shown(r, c.Networks[0].Name) == "open"
 		for fact, had := range before {
