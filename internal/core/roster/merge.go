@@ -194,6 +194,8 @@ func (e *MemberEdit) items() int {
 	return len(e.Leave) + len(e.Untag) + len(e.DropRoutes) + countTrue(e.Via != wire.Key{}, e.Expires != 0, e.Owner != nil)
 }
 
+func (e *MemberEdit) empty() bool { return len(e.Join)+len(e.Tag)+len(e.AddRoutes)+e.items() == 0 }
+
 // items measures a precedent.
 func (c *Change) items() int {
 	n := len(c.Follows) + len(c.Revives) + len(c.DropVouchers) + len(c.DropAdmins) + len(c.Revoke) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
@@ -333,7 +335,7 @@ func (m *merge) member(e *MemberEdit) {
 }
 
 func (m *merge) noteLost(lost MemberEdit) {
-	if len(lost.Join)+len(lost.Tag)+len(lost.AddRoutes)+lost.items() > 0 {
+	if !lost.empty() {
 		m.note("device "+m.Label(lost.Key), Change{Edit: []MemberEdit{lost}}, m.overruled())
 	}
 }

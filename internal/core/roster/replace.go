@@ -33,7 +33,7 @@ type Place struct {
 	// Promoted is the standby that has taken the routes and phones, which a successor then does not get.
 	Promoted wire.Key `cbor:"11,keyasint,omitzero" json:",omitzero"`
 	Owner    string   `cbor:"12,keyasint,omitempty" json:",omitempty"`
-	// Delegated means that a delegate chose the successor. What the admins meant for the old device does not pass to it.
+	// Delegated means that a delegate chose the successor. What the admins grant the old device does not pass to it.
 	Delegated bool `cbor:"13,keyasint,omitempty" json:",omitempty"`
 
 	// serial orders the places in TreeFormat.
@@ -190,11 +190,42 @@ func (r *Roster) succession() succession {
 
 // Forward returns a change as it applies to the successors of the devices that it names. One with no revision stays as it is.
 func (r *Roster) Forward(c *Change) *Change {
-	s := r.succession()
-	if len(s.gateways) == 0 || c.Seen == 0 {
+	if len(r.settings.Places) == 0 || c.Seen == 0 {
 		return c
 	}
-	return s.change(c)
+	next := *c
+	if s := r.succession(); len(s.gateways) > 0 {
+		next = *s.change(c)
+	}
+	if r.mergesExactly() {
+		next.Edit = r.restrictSuccessors(next.Edit)
+	}
+	return &next
+}
+
+// Meant is Forward as MergeFormat does it, in any format. It is for tools.
+func (r *Roster) Meant(c *Change) *Change {
+	exact := *r
+	exact.trial = true
+	return exact.Forward(c)
+}
+
+// restrictSuccessors moves what some edits take from a device, and its owner, to the successor that a delegate chose. The grants stay behind.
+func (r *Roster) restrictSuccessors(edits []MemberEdit) (all []MemberEdit) {
+	for _, e := range edits {
+		if r.Has(e.Key) || r.Holder(e.Key) == e.Key {
+			all = append(all, e)
+			continue
+		}
+		heir, _ := r.Place(r.Holder(e.Key))
+		taken := MemberEdit{Key: r.Holder(e.Key), Leave: amend(e.Leave, e.Join, nil), Untag: amend(e.Untag, e.Tag, nil), Owner: e.Owner}
+		e.Leave, e.Untag, e.Owner = nil, nil, nil
+		if e.Expires < cmp.Or(heir.Expires, Never) {
+			taken.Expires, e.Expires = e.Expires, 0
+		}
+		all = append(all, slices.DeleteFunc([]MemberEdit{taken, e}, func(part MemberEdit) bool { return part.empty() })...)
+	}
+	return all
 }
 
 // change leaves a removal alone: that is of a key, not of a place.
@@ -228,7 +259,8 @@ func (s succession) edit(e MemberEdit) []MemberEdit {
 	if router == e.Key || len(routes.DropRoutes)+len(routes.AddRoutes) == 0 {
 		return []MemberEdit{e}
 	}
-	if e.DropRoutes, e.AddRoutes = nil, nil; len(e.Join)+len(e.Tag)+e.items() == 0 {
+	e.DropRoutes, e.AddRoutes = nil, nil
+	if e.empty() {
 		return []MemberEdit{routes}
 	}
 	return []MemberEdit{e, routes}

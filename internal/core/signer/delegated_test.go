@@ -492,6 +492,30 @@ func TestADelegatesReplacementInheritsNoGrantThatWaits(t *testing.T) {
 	}
 }
 
+func TestADelegatesReplacementEscapesNoRestrictionThatWaits(t *testing.T) {
+	for _, format := range []uint64{4, roster.MergeFormat} {
+		h := newHelpdesk(t, 10)
+		if format > h.mesh.Roster().Format() {
+			h.land(roster.Change{Format: format}, 1, 2, 3, 4, 5)
+		}
+		site := h.mesh.Clone()
+		id := h.propose(9, site, h.edit("laptop", roster.MemberEdit{Untag: []string{"staff"}, Tag: []string{"records"}, Expires: 1 << 32}))
+		h.ask(h.replace("laptop", "new"))
+		h.serve(1, 2, 3, 4, 5)
+		h.sync(site)
+		if !h.listed(id) {
+			t.Fatalf("in format %d it no longer waits", format)
+		}
+		if err := h.begin(1, h.mesh).Misapplied(h.item(id)); err != nil && format == 4 {
+			continue
+		}
+		h.approve(h.mesh, id, 9, 1, 2, 3, 4)
+		if m, _ := h.mesh.Roster().ByName("new"); len(m.Tags) > 0 || m.Expires != 1<<32 {
+			t.Errorf("in format %d the successor has the tags %v until %v", format, m.Tags, m.Expires)
+		}
+	}
+}
+
 func TestARevocationBeatsAConcurrentRenewal(t *testing.T) {
 	h := newHelpdesk(t, 10)
 	r := h.mesh.Roster()

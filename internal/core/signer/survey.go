@@ -287,7 +287,7 @@ func (b *board) moot(h *held) bool {
 	if rotates(h.Change) || slices.ContainsFunc(h.holders, binds) {
 		return false
 	}
-	c := *b.Head.Roster.Forward(h.Change)
+	c := *b.Head.Roster.Meant(h.Change)
 	c.Secret = nil
 	return changesNothing(b.Head.Roster, c)
 }
