@@ -29,7 +29,8 @@ func (f Forecast) Then(c Change) (Forecast, error) {
 		return next, err
 	}
 	meant, problems := f.try(c, true)
-	if !SameAccess(next.After, meant.After) || !slices.EqualFunc(next.After.Closed(), meant.After.Closed(), Vacancy.Same) {
+	same := SameAccess(next.After, meant.After) && slices.EqualFunc(next.After.Closed(), meant.After.Closed(), Vacancy.Same)
+	if !same || slices.ContainsFunc(c.Edit, f.After.disowns) {
 		return next, f.After.errMisapplied()
 	}
 	if len(c.Networks) > 0 {

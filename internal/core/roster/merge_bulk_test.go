@@ -158,6 +158,8 @@ func hardCases(t *testing.T, format uint64) map[string]hardCase {
 	twoLANs := apply(t, r, editing(r, "first", roster.MemberEdit{AddRoutes: second}))
 	repair := standBy("spare", "first", "192.168.2.2")
 	repair.Seen, repair.Edit[0].AddRoutes = twoLANs.Revision(), second
+	forBob := swapping("laptop", "new")
+	forBob.Add[0].Owner = "bob"
 	return map[string]hardCase{
 		"an expiry behind a bulk edit":             {bulky, editing(r, "laptop", roster.MemberEdit{Expires: 1 << 32}), ends("laptop", 1<<32)},
 		"an expiry behind a bulk edit of expiries": {bulky, editing(r, "bystander", roster.MemberEdit{Expires: 1 << 32}), ends("bystander", 1<<32)},
@@ -180,6 +182,14 @@ func hardCases(t *testing.T, format uint64) map[string]hardCase {
 		}},
 		"a retirement behind the gateway's replacement": {inTurn(r, swapping("first", "new")), retiring(r, "spare", "first"), has("new in 192.168.1.0/24", true)},
 		"a successor to a device in no network":         {nowhere, rehome, func(r *roster.Roster) bool { m, _ := r.ByName("new"); return !m.In(roster.Nowhere) }},
+		"an owner behind a replacement for another person": {
+			inTurn(r, forBob, swapping("new", "newer")), editing(r, "laptop", roster.MemberEdit{Owner: new("ann"), Untag: []string{"x"}}),
+			func(r *roster.Roster) bool { m, _ := r.ByName("newer"); return m.Owner == "bob" && len(m.Tags) == 0 },
+		},
+		"an owner behind a replacement that names none": {
+			inTurn(r, swapping("laptop", "new")), editing(r, "laptop", roster.MemberEdit{Owner: new("ann")}),
+			func(r *roster.Roster) bool { m, _ := r.ByName("new"); return m.Owner == "ann" },
+		},
 		"a higher M behind the default": {
 			inTurn(few, roster.Change{Seen: few.Revision(), M: new(0)}), roster.Change{Seen: few.Revision(), M: new(2)},
 			func(r *roster.Roster) bool { return r.Authority().M() == 2 },

@@ -35,6 +35,8 @@ type Place struct {
 	Owner    string   `cbor:"12,keyasint,omitempty" json:",omitempty"`
 	// Delegated means that a delegate chose the successor. What the admins grant the old device does not pass to it.
 	Delegated bool `cbor:"13,keyasint,omitempty" json:",omitempty"`
+	// Reassigned, from MergeFormat on, means that the replacement named its successor's owner.
+	Reassigned bool `cbor:"14,keyasint,omitempty" json:",omitempty"`
 
 	// serial orders the places in TreeFormat.
 	serial uint64
@@ -104,6 +106,7 @@ func (d *draft) replace(old wire.Key, m Member, delegated bool) error {
 	if d.mergesExactly() {
 		place.Networks = amend(place.Networks, []string{Nowhere}, nil)
 	}
+	reassigned := d.mergesExactly() && m.Owner != ""
 	m.Networks, m.Tags = amend(place.Networks, nil, m.Networks), amend(place.Tags, nil, m.Tags)
 	m.Expires, m.Owner = cmp.Or(place.Expires, m.Expires), cmp.Or(m.Owner, place.Owner)
 	if len(m.Networks) == 0 {
@@ -115,7 +118,7 @@ func (d *draft) replace(old wire.Key, m Member, delegated bool) error {
 	if d.Len() == before {
 		return err
 	}
-	d.keepPlace(Place{Key: old, Successor: m.Key, Promoted: place.Promoted, Delegated: delegated})
+	d.keepPlace(Place{Key: old, Successor: m.Key, Promoted: place.Promoted, Delegated: delegated, Reassigned: reassigned})
 	d.handOn(succession{devices: heirs{old: m.Key}, gateways: heirs{old: m.Key}})
 	heir, _ := d.Member(m.Key)
 	d.inheritPair(heir, place)
@@ -194,12 +197,15 @@ func (r *Roster) Forward(c *Change) *Change {
 		return c
 	}
 	next := *c
+	var stale []MemberEdit
+	next.Edit, stale = r.splitStaleOwners(c.Edit)
 	if s := r.succession(); len(s.gateways) > 0 {
-		next = *s.change(c)
+		next = *s.change(&next)
 	}
 	if r.mergesExactly() {
 		next.Edit = r.restrictSuccessors(next.Edit)
 	}
+	next.Edit = append(next.Edit, stale...)
 	return &next
 }
 
