@@ -125,6 +125,7 @@ func (x *Examiner) ends(s roster.Selector, except []string) (ends []End) {
 		if !beyond(except, m) {
 			continue
 		}
+		s := sideFor(s, m)
 		if kind := x.kinds[m.Key]; seen[kind] < 2 && selects(&s, "", Own(m)) {
 			seen[kind]++
 			ends = append(ends, Own(m))
@@ -136,6 +137,14 @@ func (x *Examiner) ends(s roster.Selector, except []string) (ends []End) {
 		}
 	}
 	return ends
+}
+
+// sideFor returns a side as it applies to a member. Unlike a rule's, it covers one that is in Nowhere and in another network too.
+func sideFor(s roster.Selector, m *roster.Member) roster.Selector {
+	if i := slices.IndexFunc(m.Networks, func(name string) bool { return name != roster.Nowhere }); s.AnyNetwork && i >= 0 {
+		s.AnyNetwork, s.Network = false, m.Networks[i]
+	}
+	return s
 }
 
 // hosts returns the first machine that two overlapping subnets share, and one from each border on.

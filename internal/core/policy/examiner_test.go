@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/clock"
@@ -124,5 +125,17 @@ func TestNoConcurrentRuleGivesBackWhatAScopedOneAllowed(t *testing.T) {
 				t.Errorf("%s and %s share %v; overruled: %t; covered: %t", FormatRule(r, a), FormatRule(r, b), shared, after.Closed, covers)
 			}
 		}
+	}
+}
+
+func TestADenialCoversADeviceThatFormat4LeftInNoNetworkToo(t *testing.T) {
+	s := newSite(t, "archive")
+	s.change(roster.Change{Edit: []roster.MemberEdit{{Key: s.key("laptop"), Join: []string{roster.Nowhere}}}})
+	a, err := ParseAssertion(s.view.Roster, "deny tag:clinician -> network:north any")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counterexample, err := NewExaminer(s.view.Roster).Test(a, noon); !strings.HasPrefix(counterexample, "laptop can reach") {
+		t.Errorf("got %q, %v", counterexample, err)
 	}
 }

@@ -33,6 +33,7 @@ type Proposal struct {
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
 	p.Change.Reseat = p.Reseat
+	p.Change.Edit = append(slices.Clip(p.Change.Edit), outOfNowhere(s.Tip.Roster, &p.Change)...)
 	if !p.Reseat && p.Change.Merges() { // a reseat names its vouchers whatever else waits
 		p.Change.Seen = s.Head.Roster.Revision()
 		p.Change.Follows = s.overridden(p.Change)

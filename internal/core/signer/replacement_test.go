@@ -168,3 +168,18 @@ func TestNoChangeBesideALeaversRemovalGivesThatPersonADevice(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorThatIsGivenANetworkLeavesNoNetwork(t *testing.T) {
+	w := newWorldIn(t, 4, 9, 0)
+	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}}}, 1, 2, 3, 4, 5)
+	for i, network := range []string{"clinic-1", "clinic-2"} {
+		w.propose(1+i, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Leave: []string{network}}}})
+	}
+	w.routine(3, 4, 5, 6, 1, 2)
+	c := w.replace(laptop, "new")
+	c.Add[0].Networks = []string{"hq"}
+	w.land(c, 1, 2, 3, 4, 5)
+	if m, _ := w.mesh.Roster().ByName("new"); !slices.Equal(m.Networks, []string{"hq"}) {
+		t.Errorf("the successor is in %v", m.Networks)
+	}
+}
