@@ -302,3 +302,11 @@ func (r *Roster) Holder(key wire.Key) wire.Key {
 		key = place.Successor
 	}
 }
+
+// Carrier returns the device that has a gateway's routes and phones now.
+func (r *Roster) Carrier(gateway wire.Key) wire.Key {
+	if r.Has(gateway) {
+		return gateway
+	}
+	return r.succession().gateways.of(gateway)
+}

@@ -105,23 +105,46 @@ func (a *app) makePhone(m, gateway *roster.Member, file string, fresh phoneKeys)
 	return nil
 }
 
-// rowPhone reads a row of an inventory that is a phone. Its gateway is a member, or one of the devices added with it.
-func (s *sitting) rowPhone(row, defaults inventory.Row, added []roster.Member, dir string, fresh phoneKeys) (roster.Member, error) {
-	m, err := fillMember(roster.Member{}, row, defaults)
+// rowPhone reads a row of an inventory that is a phone, once the rows of the other devices are in the change.
+func (o *rollout) rowPhone(approved *roster.Roster, row inventory.Row, listed []roster.Member) (roster.Member, error) {
+	m, err := fillMember(roster.Member{}, row, o.defaults)
 	if err = cmp.Or(err, roster.CheckName(m.Name)); err != nil { // before it names a file
 		return m, err
 	}
-	var gateway *roster.Member
-	if i := slices.IndexFunc(added, func(o roster.Member) bool { return strings.EqualFold(o.Name, row.Via) }); i >= 0 {
-		gateway = &added[i]
-	} else if gateway, err = s.findDevice(s.view.Saved(), strings.ToLower(row.Via)); err != nil {
+	gateway, err := o.gateway(approved, strings.ToLower(row.Via), listed)
+	if err != nil {
 		return m, err
 	}
 	if len(m.Networks) == 0 && len(gateway.Networks) > 0 && row.Replace == "" {
 		m.Networks = gateway.Networks[:1]
 	}
-	err = s.makePhone(&m, gateway, phoneFile(dir, m.Name), fresh)
+	err = o.makePhone(&m, gateway, phoneFile(o.keyDir, m.Name), o.fresh)
+	if known, enrolled := approved.ByName(m.Name); enrolled && row.Replace == "" && known.Phone() && known.Via == o.change.Replaced(gateway.Key) {
+		m.Via = known.Via // the gateway's replacement moves it
+	}
 	return m, err
+}
+
+// gateway finds a phone's gateway as it will be after the change. For a listed device that an earlier run has enrolled, the log counts and not the row.
+func (o *rollout) gateway(approved *roster.Roster, name string, listed []roster.Member) (*roster.Member, error) {
+	named := func(m roster.Member) bool { return m.Name == name }
+	if i := slices.IndexFunc(o.change.Add[:min(len(listed), len(o.change.Add))], named); i >= 0 {
+		added := o.change.Add[i]
+		inherited, _ := approved.Place(o.change.Replaced(added.Key))
+		added.Networks = slices.DeleteFunc(slices.Concat(inherited.Networks, added.Networks), func(network string) bool { return network == roster.Nowhere })
+		return &added, nil
+	}
+	i := slices.IndexFunc(listed, named)
+	if i < 0 {
+		return o.findDevice(o.view.Saved(), name)
+	}
+	if heir, ok := approved.Member(approved.Carrier(listed[i].Key)); ok {
+		return heir, nil
+	}
+	if namesake, ok := approved.ByName(name); ok {
+		return namesake, nil
+	}
+	return &listed[i], nil
 }
 
 func phoneFile(dir, name string) string { return filepath.Join(dir, name+".phone") }

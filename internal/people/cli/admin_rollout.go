@@ -76,9 +76,6 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 		})
 	}
 	wg.Wait()
-	for i := daemons; i < len(rows); i++ {
-		members[i], errs[i] = o.rowPhone(rows[i], o.defaults, members[:daemons], o.keyDir, o.fresh)
-	}
 
 	approved, problems := o.view.Roster(), table.Problems
 	o.named, o.gone = map[string]int{}, map[string]wire.Key{}
@@ -86,6 +83,9 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 		o.gone[removed.Name] = removed.Key
 	}
 	for i, row := range rows {
+		if row.Phone() {
+			members[i], errs[i] = o.rowPhone(approved, row, members[:daemons])
+		}
 		if errs[i] == nil && !o.skips(approved, row, &members[i]) {
 			errs[i] = o.add(ctx, row, members[i])
 		}
