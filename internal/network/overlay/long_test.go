@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/timing"
@@ -22,8 +23,13 @@ func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 		}
 		return offer
 	}
+	ask := Message{Kind: Ask, Flags: Source, Digest: gateway.digest()}
 	hub.sign()
-	if w.pass(3 * timing.FirstPass); offers < 2 || offers > 7 {
+	for range 3 * timing.FirstPass / timing.Round {
+		hub.do(func(now time.Duration) { hub.Receive(now, gateway.key, ask) })
+		w.pass(timing.Round)
+	}
+	if offers < 2 || offers > 7 {
 		t.Errorf("the order was sent %d times", offers)
 	}
 }

@@ -57,13 +57,13 @@ func (m *Mux) notify(v *view.View, pkt packet.Packet, from route.Hop) {
 	if compose == nil || len(pkt.Relays) > 0 {
 		return
 	}
-	if m.notices.limits.get(pkt.From) == nil && v.Roster.WasGateway(pkt.From) {
+	if m.notices.limits.get(pkt.From) == nil {
+		if !v.Roster.WasGateway(pkt.From) {
+			return
+		}
 		m.notices.owe(pkt.From)
 	}
 	limit := m.notices.limits.get(pkt.From)
-	if limit == nil {
-		return
-	}
 	if p := m.pair(pkt.From); p == nil || limit.Tokens() < 1 || !p.Open(&pkt) || !limit.Allow() {
 		return
 	}
