@@ -70,7 +70,7 @@ func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
 // takeOffers asks for the lists whose turn has come.
 func (r *Replica) takeOffers() {
 	for _, l := range r.links {
-		if !l.offer.open || !r.near(l.peer) && !r.mayCrossUplink(l.offer) {
+		if !l.offer.open || !r.near(l.peer) && !r.mayCrossUplink(l.peer, l.offer) {
 			continue
 		}
 		if !r.near(l.peer) {
@@ -98,17 +98,28 @@ func (r *Replica) bringsList(l *link) bool {
 // offSite reports whether a link is known to leave this device's LAN.
 func (r *Replica) offSite(l *link) bool { return r.v.around != nil && !r.near(l.peer) }
 
-func (r *Replica) mayCrossUplink(o offer) bool {
+func (r *Replica) mayCrossUplink(from wire.Key, o offer) bool {
 	if r.due(o.at + longestOffer) {
 		return true
 	}
-	if around := r.v.around; around != nil && !r.ledger.Roster().Authority().IsVoucher(r.self) {
-		before := len(lists.Filter(around.Sources, r.near))
-		if before > 0 && !r.due(o.at+siteWait+time.Duration(before)*siteStep) {
-			return false
-		}
+	if before := r.drawBefore(from); before > 0 && !r.due(o.at+siteWait+time.Duration(before)*siteStep) {
+		return false
 	}
 	return !r.drawing()
+}
+
+// drawBefore counts the sources on the LAN that should draw a peer's list first. They are offered it only if hubs hold it, and answer them.
+func (r *Replica) drawBefore(from wire.Key) int {
+	around, isVoucher := r.v.around, r.ledger.Roster().Authority().IsVoucher
+	if around == nil || isVoucher(r.self) {
+		return 0
+	}
+	if !slices.Contains(around.Sources, from) && !slices.Contains(around.Hubs, from) {
+		return 0
+	}
+	return len(lists.Filter(around.Sources, func(key wire.Key) bool {
+		return r.near(key) && (isVoucher(key) || slices.Contains(around.Borders, key))
+	}))
 }
 
 // drawing reports whether the last list that was asked for may still be on its way.
@@ -130,7 +141,7 @@ func (r *Replica) inviteOfferers() {
 		o := r.unlinked[peer]
 		switch linksMayBringIt := linkedOffSite || r.near(peer); {
 		case r.lists[o.list].keys != nil:
-		case linksMayBringIt && (!r.due(o.at+linksStart+r.hold) || !r.near(peer) && !r.mayCrossUplink(o)):
+		case linksMayBringIt && (!r.due(o.at+linksStart+r.hold) || !r.near(peer) && !r.mayCrossUplink(peer, o)):
 			continue
 		default:
 			r.next.Invites = append(r.next.Invites, peer)

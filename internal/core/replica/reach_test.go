@@ -97,6 +97,16 @@ func TestABorderFetchesALongListThatItsGatewayWithholds(t *testing.T) {
 	s.await("all bar the keys", 11*time.Second, every(barred, s.border, s.upper, s.lower))
 }
 
+func TestALongListThatNoHubOffersIsNotLeftToTheGateway(t *testing.T) {
+	s := newTieredSite(t)
+	partner := s.start(laptop(2, 1))
+	s.link(partner, s.border)
+	s.run(time.Second, nil)
+	keys, barred := s.crowd()
+	partner.take(s.org.Removal(keys, s.org.Admins[:5]...))
+	s.await("it bars the keys", time.Second, every(barred, s.border))
+}
+
 func TestALongListIsFetchedFromAMemberWithNoLink(t *testing.T) {
 	m := newMesh(t, 3, 4)
 	holder, d := m.start(laptop(1, 1)), m.start(laptop(2, 1))
