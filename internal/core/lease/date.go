@@ -86,6 +86,8 @@ type dispute struct {
 const (
 	// dateSlack is how far dates may differ and still agree. Honest clocks do a little.
 	dateSlack = origin(10 * time.Second / time.Millisecond)
+	// setSlack is the same for clocks that may have been set by hand.
+	setSlack = 6 * dateSlack
 	// disputeLength is how long other vouchers have to answer. The later date then stands.
 	disputeLength = 3 * lapsedRetry
 )
@@ -100,8 +102,8 @@ func (k *Keeper) ownClock() origin {
 	return max(k.calendar.first, originOf(k.now.Wall.UnixMilli(), k.now.Boot))
 }
 
-// medianClock lies between two honest clocks, since fewer than half of any Q vouchers lie. If some
-// of them tell no date, it is still never behind every honest clock that does.
+// medianClock lies between two honest clocks, since fewer than half of any Q vouchers lie. If so many
+// tell no date that liars could be half of the rest, more clocks must agree than may lie.
 func (k *Keeper) medianClock() origin {
 	all := append(slices.Collect(maps.Values(k.calendar.clocks)), k.vouchedClock())
 	a, answers := k.facts.Roster.Authority(), len(all)
@@ -110,7 +112,15 @@ func (k *Keeper) medianClock() origin {
 		return 0
 	}
 	slices.Sort(all)
-	return all[max(len(all)/2, a.F())]
+	if len(all) > 2*a.F() || len(all) == answers {
+		return all[len(all)/2]
+	}
+	for i := len(all) - 1; i >= a.F(); i-- {
+		if all[i]-all[i-a.F()] <= setSlack {
+			return all[i]
+		}
+	}
+	return 0
 }
 
 // standingAt is this device's standing, with the date by some clock at a reading of clock.Time.Boot.

@@ -53,6 +53,8 @@ type Config struct {
 	Arrived time.Duration
 	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
 	Lag func() time.Duration
+	// Unset reads clock.Machine.Unset afresh. If it is nil, that never changes.
+	Unset func() bool
 	// Unlogged returns the keys that the current Facts' Standing names.
 	Unlogged func() []wire.Key
 	// Stored is the last that was saved, if any.

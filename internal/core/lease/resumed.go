@@ -45,7 +45,8 @@ func (k *Keeper) vouchedClock() origin {
 		return own
 	}
 	set, agrees := own-c.resumed > leastStep, c.agreed != 0 && own >= c.agreed-leastStep
-	if !set && !agrees {
+	synchronised := k.cfg.Unset != nil && !k.cfg.Unset()
+	if !set && !agrees && !synchronised {
 		return 0
 	}
 	c.resumed, c.unsaved = 0, true

@@ -48,6 +48,32 @@ func TestMoreSetClocksThanLiarsGiveTheDateAfterAPowerCut(t *testing.T) {
 	w.wantLocum(t, time.Minute, false)
 }
 
+func TestOneFastClockAmongTheFewThatAreSetEndsNoAccess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(day)
+	w.resume(t, 2*time.Hour)
+	w.gateway(1).skew, w.gateway(2).skew, w.gateway(3).skew = 0, 0, 2*day
+	w.Run(time.Minute)
+	for _, d := range w.devices {
+		if len(d.keeper.calendar.ended) > 0 {
+			t.Fatalf("%s has ended the access for good", d.name)
+		}
+	}
+}
+
+func TestATimeServerThatConfirmsTheClocksGivesTheDate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(day)
+	w.resume(t, time.Second)
+	for _, d := range w.devices {
+		d.machine.Unset = false
+	}
+	w.Run(time.Minute)
+	w.wantLocum(t, time.Minute, false)
+}
+
 // carryAfterReboot renews a lapsed gateway that has rebooted, by a file that takes an hour each way.
 func carryAfterReboot(t *testing.T, battery bool) *device {
 	t.Helper()

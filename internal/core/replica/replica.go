@@ -36,6 +36,8 @@ type Config struct {
 	Machine clock.Machine
 	// Lag is lease.Config.Lag.
 	Lag func() time.Duration
+	// Unset is lease.Config.Unset.
+	Unset func() bool
 	// Pin is the invitation's. A device with no log takes only one that passes through it.
 	Pin chain.Pin
 	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.

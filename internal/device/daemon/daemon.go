@@ -215,6 +215,7 @@ func (d *Daemon) openReplica() (err error) {
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
 		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
+		Unset:    func() bool { return d.cfg.Clock.Machine().Unset },
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
 	}
 	d.replica, err = replica.Open(d.replicaConfig, now)
