@@ -18,7 +18,7 @@ import (
 const glance = time.Second
 
 // step gives the replica the fast path's bars and one event, and carries out what follows. It does nothing
-// once the device is stopping, and reports that.
+// before the log is loaded or once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
 	return d.stepAs(false, event)
 }
@@ -35,6 +35,9 @@ func (d *Daemon) stepAs(first bool, event func(r *replica.Replica, now clock.Tim
 	case <-d.done:
 		return false
 	default:
+	}
+	if d.replica == nil {
+		return false
 	}
 	if d.obey() {
 		d.apply(d.cfg.Clock.Now())

@@ -105,3 +105,10 @@ func TestStatementsThatCannotBeReadAreNotWrittenOver(t *testing.T) {
 		t.Errorf("the file holds %d of 2 statements: %v", len(all), err)
 	}
 }
+
+func TestASyncThatEndsBeforeTheLogIsLoadedIsIgnored(t *testing.T) {
+	d := &Daemon{}
+	if d.synced(1, nil); d.disk.synced != 0 {
+		t.Error("it counts a write that no replica made")
+	}
+}
