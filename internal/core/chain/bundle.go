@@ -95,10 +95,15 @@ func DecodeBundle(data []byte) (Bundle, error) {
 		return Bundle{}, err
 	}
 	b, err := wire.Decode[Bundle](data[bundlePrefix:])
-	if err == nil {
-		err = b.unwrapSwitch()
-	}
 	if err != nil {
+		return Bundle{}, err
+	}
+	return b.AsFile()
+}
+
+// AsFile finishes the decoding of a file's bundle, which keeps some objects among its locks.
+func (b Bundle) AsFile() (Bundle, error) {
+	if err := b.unwrapSwitch(); err != nil {
 		return Bundle{}, err
 	}
 	b.Under = b.Checkpoint.adminsEntry()

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/wire"
 )
@@ -10,9 +11,13 @@ import (
 // CheckIntact verifies the admins' signatures in a bundle, whoever made them. A ledger passes over
 // those of strangers and those on entries that it has left behind, which is how damage looks too.
 func (b Bundle) CheckIntact(scheme wire.Scheme) error {
+	spoiledWrapper := func(c Certificate) bool { return len(c.Sigs) == 0 && c.Ballot != (Ballot{}) && !qualifies(c) }
+	if slices.ContainsFunc(b.Locks, spoiledWrapper) {
+		return fmt.Errorf("%w: a lock has no signatures", wire.ErrMalformed)
+	}
 	scope := wire.Scope{Log: b.Log, Scheme: scheme}
 	faults := []error{verifyTallies(scope, b.Tallies...)}
-	for _, w := range b.Withdrawals {
+	for _, w := range b.unwrapped() {
 		faults = append(faults, w.Verify(scope))
 	}
 	for _, o := range b.Orders {

@@ -53,7 +53,7 @@ func decodeHistory(data []byte) (chain.Bundle, error) {
 		past := make([]chain.Record, h.Count)
 		if decodeEach(h, func(i int, r chain.Record) error { past[i] = r; return nil }) == nil {
 			h.Bundle.Past = past
-			return h.Bundle.Unwrapped()
+			return h.Bundle.AsFile()
 		}
 	}
 	return chain.DecodeBundle(data)

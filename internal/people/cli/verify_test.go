@@ -55,6 +55,11 @@ func TestDamageInWhatWaitsFailsTheVerification(t *testing.T) {
 		if _, err := a.audit(b.Encode(), wire.Hash{}); err != nil {
 			t.Fatal(err)
 		}
+		wrapper := b
+		wrapper.Locks = []chain.Certificate{{Ballot: chain.Ballot{Set: wire.Hash{1}}}}
+		if _, err := a.audit(wrapper.Encode(), wire.Hash{}); err == nil {
+			t.Error("it passes with a spoiled wrapper")
+		}
 		signer(b)[0] ^= 1
 		if _, err := a.audit(b.Encode(), wire.Hash{}); err == nil {
 			t.Errorf("it passes with the key of %s spoiled", name)
