@@ -17,8 +17,8 @@ func TestALargeDatagramCrossesAnIdleLinkWhole(t *testing.T) {
 		ip.Encode(&header.IPv4Fields{Protocol: policy.UDP, Flags: header.IPv4FlagMoreFragments, FragmentOffset: i * size})
 		q.push(waiting[int]{ip: ip})
 	}
-	for i := range time.Duration(fragments) { // at 1 Mbit/s
-		if _, sent := q.pop(i*11*ms, tolerance{target: 15 * ms}); !sent {
+	for i := range fragments { // at 1 Mbit/s
+		if _, sent := q.pop(time.Duration(i)*11*ms, tolerance{target: 15 * ms}); !sent {
 			t.Fatalf("fragment %d was dropped", i)
 		}
 	}
