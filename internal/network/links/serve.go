@@ -84,6 +84,7 @@ func (m *Mesh) serve(conn *quic.Conn, dialled bool) (adopted bool) {
 		l.out, err = conn.OpenUniStream()
 	}
 	if adopted = err == nil && m.adopt(l); adopted {
+		l.inflow.heard = func() { m.hear(l) }
 		err = l.read(func() *rate.Limiter {
 			if dialled || m.cfg.View().Known(l.peer) {
 				return nil
@@ -96,8 +97,12 @@ func (m *Mesh) serve(conn *quic.Conn, dialled bool) (adopted bool) {
 	return adopted
 }
 
-func (m *Mesh) deliver(l *link, body []byte) {
+func (m *Mesh) hear(l *link) {
 	m.step(func(n *overlay.Node, now time.Duration) { n.Heard(now, l.peer) })
+}
+
+func (m *Mesh) deliver(l *link, body []byte) {
+	m.hear(l)
 	m.cfg.Handler.Receive(l.peer, body)
 }
 
