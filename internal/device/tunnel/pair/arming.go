@@ -128,9 +128,12 @@ func (a *arming) callLandmarks() {
 }
 
 // recognise reports whether some link is home's, and none has only strangers. One whose machines are all off says nothing.
-// Beside a link with a shared address, nor does one without, which may be a bridge that travels with the machine.
+// Beside a link with a shared address and landmarks, nor does one without, which may be a bridge that travels with the machine.
 func (a *arming) recognise(found lan, now time.Duration) bool {
-	known, strange := false, false
+	shared := func(l link) bool {
+		return slices.ContainsFunc(found.berths, func(b Berth) bool { return b.Own == l.Assigned }) && len(a.landmarks.in(l.Prefix)) > 0
+	}
+	known, strange, anyCounts := false, false, !slices.ContainsFunc(a.links, shared)
 	for i := range a.links {
 		l := &a.links[i]
 		landmarks, heard := a.landmarks.in(l.Prefix), Landmarks{}
@@ -138,7 +141,7 @@ func (a *arming) recognise(found lan, now time.Duration) bool {
 			heard = a.arp.Heard(l.Assigned, now-l.since)
 			l.known = landmarks.among(heard)
 		}
-		if len(found.berths) == 0 || slices.ContainsFunc(found.berths, func(b Berth) bool { return b.Own == l.Assigned }) {
+		if anyCounts || shared(*l) {
 			known, strange = known || l.known, strange || !l.known && len(heard) > 0
 		}
 	}

@@ -350,3 +350,27 @@ func TestLandmarksAreBoundedAndNoneIsVirtual(t *testing.T) {
 }
 
 func vouch(n *node) roster.Change { return roster.Change{AddVouchers: []wire.Key{n.view.Self}} }
+
+func TestAHubKeepsTheLeadWithoutALANThatHasNoSharedAddress(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.addLAN(shared)
+	w.first.advertised, w.first.second = true, false
+	w.boot(w.first)
+	if w.run(time.Minute); !w.first.seat.standing.own.Leads {
+		t.Error("the hub stands aside")
+	}
+}
+
+func TestAMemberWhoseSharedLANIsQuietGoesByItsOtherLAN(t *testing.T) {
+	w := newWorld(t)
+	w.addLAN(shared)
+	a := w.first.seat.arming
+	a.landmarks = Landmarks{secondLAN.Addr().Next(): "false"}
+	for i := range a.links {
+		a.links[i].known = secondLAN.Contains(a.links[i].Addr())
+	}
+	if !a.recognise(w.first.seat.lan, 0) {
+		t.Error("it takes itself for moved")
+	}
+}

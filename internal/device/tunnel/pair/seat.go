@@ -284,7 +284,7 @@ func (s *Seat) fit(v *view.View, now clock.Time) bool {
 	case !v.Leased(now):
 		return s.said.fresh(now.Boot) && !partner.Fit && s.soleVoucher(v) && v.Settled(now)
 	case partner.Fit && s.told.Ready:
-		return s.whole() && !s.partnerNeedsLead && !s.outdone()
+		return s.whole() && !s.partnerNeedsLead && (!s.outdone() || s.hiddenAside())
 	}
 	return true
 }
@@ -311,11 +311,15 @@ func (s *Seat) canMove(now time.Duration) bool { return s.standing.able && s.ste
 // reclaimAfter is how long a hub must have been ready before it takes the lead back.
 const reclaimAfter = 10 * time.Second
 
-// needsLead reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
 func (s *Seat) needsLead(now time.Duration) bool {
+	return s.hiddenAside() && now-s.unready >= reclaimAfter
+}
+
+// hiddenAside reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
+func (s *Seat) hiddenAside() bool {
 	forwarded := s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
 	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
-	return forwarded && !cutOff && !s.outdone() && !s.standing.standby && now-s.unready >= reclaimAfter
+	return forwarded && !cutOff && !s.standing.standby
 }
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
