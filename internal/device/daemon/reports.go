@@ -16,10 +16,13 @@ import (
 )
 
 func describeReport(r *roster.Roster, c reports.Claim) api.Report {
-	id := c.ID()
+	id, reporter := c.ID(), r.Label(c.Reporter)
+	if !r.Has(c.Reporter) { // a member may have its name by now
+		reporter += " (removed)"
+	}
 	return api.Report{
 		ID: id.Short(), Hash: id, Device: r.Label(c.Device), Key: c.Device,
-		Reason: c.Reason, Reporter: r.Label(c.Reporter), Time: account.Instant(c.Time),
+		Reason: c.Reason, Reporter: reporter, Time: account.Instant(c.Time),
 	}
 }
 

@@ -135,9 +135,9 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 	return true
 }
 
-// hasReplaced reports whether a key has taken the place of a device, and no other member goes by that name.
+// hasReplaced reports whether a key has taken the place of a device, and no member but its own successor goes by that name.
 func hasReplaced(r *roster.Roster, key wire.Key, device string) bool {
-	meant := slices.DeleteFunc(policy.Candidates(r, device), func(c policy.Candidate) bool { return c.Key == key })
+	meant := slices.DeleteFunc(policy.Candidates(r, device), func(c policy.Candidate) bool { return c.Key == key || c.Key == r.Holder(key) })
 	return !slices.ContainsFunc(meant, func(c policy.Candidate) bool { return c.Member != nil }) &&
 		slices.ContainsFunc(meant, func(c policy.Candidate) bool {
 			_, remembered := r.Place(c.Key)

@@ -374,3 +374,14 @@ func TestAMemberWhoseSharedLANIsQuietGoesByItsOtherLAN(t *testing.T) {
 		t.Error("it takes itself for moved")
 	}
 }
+
+func TestALeaderDoesNotYieldToAPartnerWithMoreLANsAndNoUplink(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.far))
+	w.addLAN(shared)
+	w.spare.noUplink = true
+	w.run(5 * time.Second)
+	w.first.second = false
+	w.run(time.Minute)
+	w.leads(w.first, 1)
+}

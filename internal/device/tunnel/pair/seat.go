@@ -226,7 +226,7 @@ func (s *Seat) tick() (seated bool) {
 		s.woke = now.Boot
 	}
 	s.ticked = now.Boot
-	if s.told.Site.LANs <= found.count() {
+	if s.told.Site.LANs <= found.count() || s.reachesHub && !s.told.Site.ReachesHub {
 		s.level = now.Boot
 	}
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
