@@ -7,3 +7,5 @@
 - **Failed.** One call, to just the phones that had a session, left pauses of 5 to 12 s. So did two.
 - **Cost.** Two handshakes with each phone after such a blip, and when a failed leader returns. A blip still pauses roaming phones, for up to 1.7 s in 36 tries.
 - **Test.** `TestALeaderCallsItsPhonesBackAfterItsPartnersBlip` and `TestACallForAPairReplacesOneThatHasGoneUnanswered`.
+
+**Still open.** With the fix, the tester's script held in three runs. In a fourth, on busy cores, the eleventh blip silenced a phone for 15.3 s.
