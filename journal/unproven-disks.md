@@ -35,3 +35,8 @@ A restored voucher of the previous release still answers polls.
 The devices' word alone was rejected again, because a removal that was signed at the gateway overnight is on no other disk. Votes of any age were rejected, because a laptop may hold an entry whose seal it missed.
 The minute is the allowance for clocks that votes from the future already had. The scenario relies on it, since its admins sign two seconds before the start.
 It is the weakest proof: a change is lost if it was made after those votes, within that minute, and reached no device that kept its disk.
+
+## In the simulator
+
+`TestRestores` restores any number of vouchers, and checks every promise but recovery. Of 200 such storms none broke a promise of safety.
+But 20 landed no further change, and 9 left no voucher with the whole history. Those of the 20 that were read had two saved entries for one position, and the simulator's admins do not reseat.
