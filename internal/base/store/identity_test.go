@@ -37,8 +37,8 @@ type dyingFile struct {
 
 func (f *dyingFile) WriteAt(p []byte, at int64) (int, error) {
 	n := min(len(p), f.left)
-	if text := len(bytes.TrimRight(p, " \n")); n > text { // one place in the padding stands for all
-		n, f.left = len(p), f.left+len(p)-text-1
+	if text := len(bytes.TrimRight(p, " \n")); n > text+1 { // its second place stands for the rest of the padding
+		n, f.left = len(p), f.left+len(p)-text-2
 	}
 	f.data = append(f.data, make([]byte, max(int(at)+n-len(f.data), 0))...)
 	f.left -= copy(f.data[at:], p[:n])

@@ -72,6 +72,9 @@ func MayHaveMoved(stored []byte, m clock.Machine, now clock.Time) bool {
 }
 
 func (k *Keeper) restore() error {
+	if k.cfg.Stored.Record == nil && k.cfg.Restored { // whose mark has taken the record
+		return k.restoreResumed(false)
+	}
 	if k.cfg.Stored.Record == nil {
 		return nil
 	}

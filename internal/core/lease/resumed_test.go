@@ -35,6 +35,18 @@ func TestAnAccessThatEndsInAPowerCutIsOver(t *testing.T) {
 	}
 }
 
+func TestARestoredVoucherDoubtsAClockThatMayHaveResumed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	g := w.gateway(1)
+	cfg := g.keeper.cfg
+	g.machine.Unset = true
+	cfg.Machine, cfg.Stored, cfg.Restored = g.machine, Stored{}, true
+	if k, err := Open(cfg, g.facts(), g.now()); err != nil || k.vouchedClock() != 0 {
+		t.Errorf("it tells the date, or %v", err)
+	}
+}
+
 func TestMoreSetClocksThanLiarsGiveTheDateAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 7, 3, long)

@@ -205,7 +205,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.drops = splitRegion
 	w.pass(time.Minute)
 	const while = time.Minute
-	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
+	most := int(70*14*(while/timing.Pass+1) + 25*while/time.Second)
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
@@ -493,7 +493,7 @@ func TestBordersThatAllLieCostNoMoreThanBeingLost(t *testing.T) {
 	}
 	dials := w.dials
 	const while = 5 * time.Minute
-	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
+	most := int(70*14*(while/timing.Pass+1) + 25*while/time.Second)
 	if n := w.count(while, looksFrom(20)); n == 0 || n > most || w.dials-dials > 70*borders {
 		t.Errorf("the site sent %d datagrams, want 1 to %d, and made %d links", n, most, w.dials-dials)
 	}
