@@ -3,8 +3,9 @@
 - **Found by** the project's own tests, and shown on daemons by an independent tester (a model) of a long run under faults.
 - **How it showed.** A clinic of 28 devices lost its uplink, and then one laptop could reach one of three hubs, by TCP only. The clinic took up to 11 minutes to hear of a removal.
 - **Cause.** A lost site made one try by TCP in 8 s, so that a returning hub would not be buried in handshakes.
-- **Fix.** TCP now follows only a try by UDP that went unanswered, which spares a returning hub. So a site can make 25 such tries in a second.
+- **Attempt.** TCP now follows only a try by UDP that went unanswered, which spares a returning hub. So a site could make 25 such tries in a second.
 - **Cost.** By arithmetic, about 70 kbit/s more from a large site while it is lost, and 25 short NAT entries a second for each of a hub's ports.
 - **Wrong turn.** Dialling from the first silence failed `TestLargeSitesAreIdleSoonAfterTheyStart`: hubs that stalled for 20 s drew the dials. A hub must now have been silent for 24 s.
-- **Still open.** Past 400 pairs of a device and a hub, the search passes 30 s. With 70 devices and 14 hubs its bound fell from 2 hours to about 50 s. All of those pairs in one pass would take about 440 kbit/s, since each dial repeats its SYN. A dial of one SYN might fit.
-- **Tests.** `TestASiteOfDozensFindsALaptopsWayOutByTCPInTime` and `TestAHubThatAnswersByUDPIsNotDialledByALostSite` in `internal/network/overlay`.
+- **Undone.** That rate met 30 s up to 400 pairs of a device and a hub, and gave about 50 s with 70 devices and 14 hubs. But the NAT entries are not short: a router keeps each for 2 minutes. `TestKernelAnOutageLeavesTheRoutersTableSmall` counted 670 for 20 devices, against its limit of 460, and a site of 70 would add 3,000. So the rate is one try in 8 s again.
+- **Still open.** Dials that reuse one source port for each hub would take one entry for each pair.
+- **Tests.** `TestKnownIssueOneDevicesWayToOneHubIsFoundLate` and `TestAHubThatAnswersByUDPIsNotDialledByALostSite` in `internal/network/overlay`.

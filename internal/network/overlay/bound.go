@@ -43,7 +43,7 @@ func Bound(c Case) time.Duration {
 	case !c.Split:
 		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
 	case crowded(c.Neighbours, c.Hubs) && c.OnlyTCP:
-		looks := looksPerDial(c.Neighbours, c.Hubs, timing.CrowdDial)
+		looks := looksPerDial(c.Neighbours, c.Hubs)
 		if !c.Noticed { // the first looks go by UDP alone
 			looks += 2
 		}

@@ -147,11 +147,7 @@ func (n *Node) wayToLook(hub *peer) Way {
 // dialInTurn follows a look by UDP. If the hub has long been silent and its turn has come, it is tried by TCP too unless it
 // answers first. So a hub that stalls or returns is not buried in handshakes, however many were looking for it.
 func (n *Node) dialInTurn(hub *peer) {
-	each := timing.CrowdDial
-	if n.inLargeMesh() {
-		each = timing.LargeMeshDial
-	}
-	every := looksPerDial(n.neighbours, len(n.targets), each)
+	every := looksPerDial(n.neighbours, len(n.targets))
 	hub.looks++
 	hasTurn := (hub.looks+int(hub.salt>>16))%every == 0 // at a phase of its own, since a whole site is lost at once
 	if hasTurn && n.now-hub.owedSince >= timing.Idle {
@@ -159,9 +155,9 @@ func (n *Node) dialInTurn(hub *peer) {
 	}
 }
 
-// looksPerDial is how many looks at a hub go to one by TCP, if the whole site may make one of those in each.
-func looksPerDial(neighbours, hubs int, each time.Duration) int {
-	return int(time.Duration(neighbours*hubs)*each/crowdRound(neighbours, hubs)) + 1
+// looksPerDial is how many looks at a hub go to one by TCP, so that the whole site makes one of those in CrowdDial.
+func looksPerDial(neighbours, hubs int) int {
+	return int(time.Duration(neighbours*hubs)*timing.CrowdDial/crowdRound(neighbours, hubs)) + 1
 }
 
 // crowdRound is the time between two looks at one hub, by a device that is one of many.

@@ -205,7 +205,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.drops = splitRegion
 	w.pass(time.Minute)
 	const while = time.Minute
-	most := int(70*14*(while/timing.Pass+1) + 25*while/time.Second)
+	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
@@ -493,7 +493,7 @@ func TestBordersThatAllLieCostNoMoreThanBeingLost(t *testing.T) {
 	}
 	dials := w.dials
 	const while = 5 * time.Minute
-	most := int(70*14*(while/timing.Pass+1) + 25*while/time.Second)
+	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
 	if n := w.count(while, looksFrom(20)); n == 0 || n > most || w.dials-dials > 70*borders {
 		t.Errorf("the site sent %d datagrams, want 1 to %d, and made %d links", n, most, w.dials-dials)
 	}
@@ -575,22 +575,6 @@ func TestAHubThatWasFoundBehindIsAskedAgainAfterALoss(t *testing.T) {
 		w.pass(rtt)
 	}
 	w.wantBarred(order, 2*time.Second)
-}
-
-func TestASiteOfDozensFindsALaptopsWayOutByTCPInTime(t *testing.T) {
-	for _, c := range []struct{ devices, hubs int }{{28, 3}, {70, 5}, {28, 14}} {
-		w := settled(t, c.hubs, append(slices.Repeat([]int{1}, c.hubs), c.devices)...)
-		w.drops = func(from, to *device, _ Send) bool { return (from.site == c.hubs) != (to.site == c.hubs) }
-		hub, laptop, opened := w.sites[c.hubs-1][0], w.plain(c.hubs), false
-		order := hub.sign()
-		w.pass(time.Minute)
-		w.drops = func(from, to *device, s Send) bool {
-			way := from == laptop && to == hub || from == hub && to == laptop
-			opened = opened || way && from == laptop && s.Way == Wide
-			return (from.site == c.hubs) != (to.site == c.hubs) && (!way || !opened)
-		}
-		w.wantBarred(order, Promise)
-	}
 }
 
 func TestAHubThatAnswersByUDPIsNotDialledByALostSite(t *testing.T) {

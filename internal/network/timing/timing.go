@@ -58,9 +58,7 @@ const (
 	CrowdPass = Pass / 2
 	// They make one try between them by TCP in CrowdDial. If their NAT has no room for all, they make one by UDP
 	// in CrowdLook, but none waits longer than LongestLook between its tries.
-	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 40 * time.Millisecond, 25 * time.Second
-	// LargeMeshDial takes the place of CrowdDial in a large mesh, whose hubs may be silent because they are overloaded.
-	LargeMeshDial = 8 * time.Second
+	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
 	// The other devices of the sites that are not lost try a silent hub once in MemberLook between them, which gets round 10,000 in 20 s.
 	// Their first tries are spread over FirstLook for each, up to half a round, in case it is soon back.
 	MemberLook, FirstLook = 2 * time.Millisecond, 30 * time.Millisecond
