@@ -1,6 +1,8 @@
 package policy_test
 
 import (
+	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -45,5 +47,45 @@ func TestNeitherOfTwoFormerClinicsWithTheSameNumbersCanProveItsLAN(t *testing.T)
 		if l := memory.Layout(org.Head.Roster, org.Key("clinic-3-device-1")); l.Shadowed(l.Claims[0]) != (i > 0) {
 			t.Errorf("with %d former clinics, one is shadowed: %t", i+1, i == 0)
 		}
+	}
+}
+
+// halfAHandover hands a subnet to a gateway that has just been removed.
+func halfAHandover(format uint64, subnet netip.Prefix) (org *chaintest.Org, heir wire.Key) {
+	org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, roster.MaxPlaces+2)})
+	old, heir, routes := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-2"), []netip.Prefix{subnet}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: routes}}}))
+	handover := org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: []roster.MemberEdit{{Key: old, DropRoutes: routes}, {Key: heir, AddRoutes: routes}}})
+	org.Append(org.Change(roster.Change{Remove: []wire.Key{heir}}))
+	org.Append(handover)
+	return org, heir
+}
+
+func forgetPlaces(org *chaintest.Org) {
+	var others roster.Change
+	for i := range roster.MaxPlaces {
+		others.Remove = append(others.Remove, org.Key(fmt.Sprint("clinic-2-device-", i+1)))
+	}
+	org.Append(org.Change(others))
+}
+
+func TestLaterRemovalsReopenNoSubnet(t *testing.T) {
+	subnet := netip.MustParsePrefix("192.168.7.0/24")
+	org, heir := halfAHandover(roster.MergeFormat, subnet)
+	forgetPlaces(org)
+	if _, closed := policy.NewLayout(org.Head.Roster, org.Key("clinic-1-device-1")).Vacancy(subnet.Addr()); !closed {
+		t.Error("the subnet is unguarded")
+	}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: heir, DropRoutes: []netip.Prefix{subnet}}}}))
+	if closed := org.Head.Roster.Closed(); len(closed) > 0 {
+		t.Errorf("%v cannot be released", closed)
+	}
+}
+
+func TestNoRangeTakesASubnetThatHalfAHandoverClosed(t *testing.T) {
+	subnet := netip.MustParsePrefix("192.168.7.0/24")
+	org, _ := halfAHandover(4, subnet)
+	if err := org.Head.Roster.CheckReopening(roster.Change{Networks: []roster.NetworkEdit{{Range: subnet}}}); !errors.Is(err, roster.ErrTaken) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -69,6 +69,7 @@ func (d *draft) keepPlace(place Place) {
 	}
 	if len(lists.Filter(all, alike)) >= room {
 		oldest := slices.IndexFunc(all, alike)
+		d.keepClosed(all[oldest])
 		all = slices.Delete(all, oldest, oldest+1)
 	}
 	all = append(all, &place)

@@ -37,21 +37,36 @@ func (v Vacancy) FilledBy(m *Member) bool {
 // Vacancies returns those that have arisen since the log took format 2.
 func (r *Roster) Vacancies() []Vacancy { return r.settings.Vacancies }
 
-// Closed returns the subnets that wait for the admins. The log releases one that
-// was handed to a gateway which had just been removed, but nobody meant that.
+// Closed returns the subnets that wait for the admins.
 func (r *Roster) Closed() []Vacancy {
-	all := r.Vacancies()
-	closed := slices.DeleteFunc(slices.Clone(all), func(v Vacancy) bool { return v.Released })
+	closed := slices.DeleteFunc(slices.Clone(r.Vacancies()), func(v Vacancy) bool { return v.Released })
 	for _, p := range r.settings.Places {
-		for _, route := range p.Routes {
-			v := Vacancy{Subnet: route, Gateway: p.Key, Networks: p.Networks, Tags: p.Tags}
-			handed := slices.ContainsFunc(all, func(old Vacancy) bool { return old.Released && old.Subnet.Overlaps(route) })
-			if handed && !slices.ContainsFunc(all, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
-				closed = append(closed, v)
-			}
+		closed = append(closed, r.handedTo(p)...)
+	}
+	return closed
+}
+
+// handedTo returns the subnets that were handed to a gateway which had just been removed. The log releases them, but nobody meant that.
+func (r *Roster) handedTo(p *Place) (closed []Vacancy) {
+	all := r.Vacancies()
+	for _, route := range p.Routes {
+		v := Vacancy{Subnet: route, Gateway: p.Key, Networks: p.Networks, Tags: p.Tags}
+		handed := slices.ContainsFunc(all, func(old Vacancy) bool { return old.Released && old.Subnet.Overlaps(route) })
+		if handed && !slices.ContainsFunc(all, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
+			closed = append(closed, v)
 		}
 	}
 	return closed
+}
+
+// keepClosed makes vacancies of the subnets that only a place keeps closed, before the log forgets it.
+func (d *draft) keepClosed(p *Place) {
+	if d.Format() < MergeFormat {
+		return
+	}
+	for _, v := range d.handedTo(p) {
+		d.setVacancy(v)
+	}
 }
 
 // followRoutes keeps the vacancies in step with a member that becomes next, or with none is removed.
@@ -118,11 +133,12 @@ func (d *draft) release(edit MemberEdit) error {
 // CheckReopening refuses a change that would hand a removed gateway's subnet to one that has the same numbers already, as
 // another clinic's has, or to an address range, without saying so. Applying it does, so whoever proposes a change must ask first.
 func (r *Roster) CheckReopening(c Change) error {
-	if len(r.Vacancies()) == 0 {
+	closed := r.Closed()
+	if len(closed) == 0 {
 		return nil
 	}
-	for _, v := range r.Vacancies() {
-		if !v.Released && slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.Range.Overlaps(v.Subnet) }) {
+	for _, v := range closed {
+		if slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.Range.Overlaps(v.Subnet) }) {
 			return fmt.Errorf("%w: the range overlaps %s, which is closed since %s was removed: choose another, or first release it with 'qmesh route remove %[3]s %[2]s'",
 				ErrTaken, v.Subnet, r.Label(v.Gateway))
 		}
@@ -139,8 +155,8 @@ func (r *Roster) CheckReopening(c Change) error {
 		}
 		old := &Member{Routes: place.Routes, Networks: place.Networks}
 		moved := Member{Routes: old.Routes, Networks: m.Networks}
-		for _, v := range r.Vacancies() {
-			if !v.Released && v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {
+		for _, v := range closed {
+			if v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {
 				return fmt.Errorf("%w: %s is closed since %s was removed, and this would lead it to the machines behind %s: "+
 					"if that is meant, first release it with 'qmesh route remove %[3]s %[2]s'", ErrInvalid, v.Subnet, r.Label(v.Gateway), m.Name)
 			}
