@@ -75,6 +75,9 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 			trace.Left[key] = true
 		}
 	}
+	if e.Version >= 6 {
+		trace.addWitnesses(l, e)
+	}
 	a := &Account{
 		Log: l.Scope().Log, Position: l.Head().Header.Position, Head: l.Head().Hash, Suspensions: e.Suspensions,
 		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),

@@ -23,7 +23,7 @@ type Reach struct {
 	Journals []Journal `json:"journals"`
 	// Silent names the devices whose journals are not in the record.
 	Silent []string `json:"silent"`
-	// Retired names the devices that were removed before this one, and so were never asked.
+	// Retired names the devices that the log removes before this one, and that gave neither journal nor receipt.
 	Retired []string `json:"retired,omitempty"`
 }
 
@@ -196,7 +196,7 @@ func (r *Reach) list(line func(format string, args ...any)) {
 		line("\nWhat it reached at these is not known. Each was off, was out of reach, had not heard of the removal, has been removed too, or runs a release that keeps no journal:\n\n%s", strings.Join(r.Silent, "\n"))
 	}
 	if len(r.Retired) > 0 {
-		line("\nThese were removed before it, so they were not asked. What it reached at any that was a member in its time is not known:\n\n%s", strings.Join(r.Retired, "\n"))
+		line("\nThe log removes these before it, and their journals were not gathered. What it reached at any that was a member in its time is not known:\n\n%s", strings.Join(r.Retired, "\n"))
 	}
 }
 

@@ -93,3 +93,21 @@ func TestARecordNamesTheDelegateThatDecided(t *testing.T) {
 		t.Error(a.Text())
 	}
 }
+
+func TestARecordKeepsAWitnessWhoseRemovalIsLoggedFirst(t *testing.T) {
+	const visited = "clinic-1-device-2"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	line := visits.Line{Path: visits.Path{Proto: 6, Low: 104, High: 104}, First: 1e12, Last: 1e12, Received: 900}
+	s, _ := visits.Statement{Lines: []visits.Line{line}}.Sign(org.Scope, org.Signer(visited), org.Key(stolen))
+	org.Append(org.Remove(visited))
+	org.Append(org.Remove(stolen))
+	e := gather(t, org, org.Ledger(), gatherer, visited)
+	e.Visits = []visits.Statement{s}
+	a, _, err := examine(t, org, e, gatherer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text := a.Text(); !strings.Contains(text, "tcp/104") || len(a.Former) != 1 || len(a.Reach.Retired) > 0 {
+		t.Errorf("it lacks the journal or the receipt, or says that it does:\n%s", text)
+	}
+}

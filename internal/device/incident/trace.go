@@ -104,3 +104,19 @@ func Follow(l *chain.Ledger, key wire.Key) Trace {
 	}
 	return t
 }
+
+// addWitnesses adds to Left each removed device that has signed a receipt or a journal. It outlasted
+// the removal, whichever of the two the log has first, since a removal takes effect before it is logged.
+func (t Trace) addWitnesses(l *chain.Ledger, e Evidence) {
+	add := func(key wire.Key) {
+		if l.Barred(key) && key != e.Device && !t.Joined[key] {
+			t.Left[key] = true
+		}
+	}
+	for _, s := range e.Receipts {
+		add(s.Key)
+	}
+	for _, s := range e.Visits {
+		add(s.Device)
+	}
+}
