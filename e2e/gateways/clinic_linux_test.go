@@ -196,6 +196,9 @@ func (c *clinic) startTraffic() *traffic {
 
 func (c *clinic) awaitMirror(x *traffic) {
 	_, other := c.ready()
+	for _, transfer := range x.transfers {
+		transfer.Advances(c.t)
+	}
 	other.Await("the leader's connections", func(s api.Status) bool { return s.Pair.Mirrored >= len(x.transfers) })
 }
 

@@ -2,6 +2,8 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,7 +22,9 @@ import (
 
 // A Transfer echoes random bytes over one connection, checking them, until it is stopped or fails.
 type Transfer struct {
+	name   string
 	rounds atomic.Int64
+	ended  context.Context
 	Stop   func() error
 }
 
@@ -47,11 +51,12 @@ func StartTransfer(t *testing.T, from *ns.Host, address string) *Transfer {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
-	x, ended := &Transfer{}, make(chan error, 1)
+	ended, end := context.WithCancelCause(context.Background())
+	x := &Transfer{name: fmt.Sprint("the transfer from ", from.Name, " to ", address), ended: ended}
 	go func() {
 		for ; ; time.Sleep(5 * time.Millisecond) {
 			if err := RoundTrip(c, 32<<10, time.Minute); err != nil {
-				ended <- err
+				end(err)
 				return
 			}
 			x.rounds.Add(1)
@@ -59,7 +64,8 @@ func StartTransfer(t *testing.T, from *ns.Host, address string) *Transfer {
 	}()
 	x.Stop = func() error {
 		c.Close()
-		if err := <-ended; !errors.Is(err, net.ErrClosed) {
+		<-ended.Done()
+		if err := context.Cause(ended); !errors.Is(err, net.ErrClosed) {
 			return err
 		}
 		return nil
@@ -71,9 +77,9 @@ func StartTransfer(t *testing.T, from *ns.Host, address string) *Transfer {
 func (x *Transfer) Advances(t *testing.T) {
 	t.Helper()
 	before := x.rounds.Load()
-	ns.Eventually(t, "the transfer", func() error {
+	ns.Eventually(t, x.name, func() error {
 		if x.rounds.Load() < before+5 {
-			return errors.New("stalled")
+			return cmp.Or(context.Cause(x.ended), errors.New("stalled"))
 		}
 		return nil
 	})

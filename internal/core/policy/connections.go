@@ -124,7 +124,7 @@ func (p *Pass) guessesAgain(f *flow, h *header) bool {
 // continues reports whether a connection is the one that it was, and may be opened, whoever opened it.
 func (p *Pass) continues(key tuple, f *flow, opener, other End, mayOpen func(key tuple, opener, other End) bool) bool {
 	// What is left of a connection must not follow its address to another gateway.
-	if moved := f.opener != holder(opener) || f.other != holder(other); moved || p.orphaned(f, opener, other) {
+	if !p.isHeldBy(opener, f.opener) || !p.isHeldBy(other, f.other) || p.orphaned(f, opener, other) {
 		return false
 	}
 	return mayOpen(key, opener, other) && (f.certain || mayOpen(key.reverse(), other, opener))
@@ -315,7 +315,7 @@ func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {
 			return true
 		}
 		here := p.layout.Holds(at) // even if this device is shut out
-		if refusal != "" && !here || holder(at) != heldBy {
+		if refusal != "" && !here || !p.isHeldBy(at, heldBy) {
 			return false
 		}
 		end.via = via

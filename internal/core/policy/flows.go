@@ -93,6 +93,8 @@ type flowTable struct {
 	counts    map[[4]byte]int
 	fragments map[fragmentKey]fragmented
 	nextSweep time.Duration
+	// heirs holds the address of each standby that the last change of gateways promoted, by its gateway's.
+	heirs map[[4]byte][4]byte
 	// diary is read for the disk, and mirror for a partner.
 	diary, mirror diary
 }
@@ -144,6 +146,9 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
 		p.sender, f.guessed = &f.ends[0], h.outOfSubnet && !f.certain
+	}
+	if p.generation != p.gate.generation { // the log has moved on during this batch
+		t.bequeath(h.tuple, f)
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)

@@ -96,30 +96,45 @@ func (t *flowTable) followPromotions(before, after *roster.Roster) {
 	if slices.Equal(before.Routers(), after.Routers()) {
 		return
 	}
-	heirs := map[[4]byte][4]byte{}
+	t.heirs = map[[4]byte][4]byte{}
 	for _, gateway := range before.Routers() {
 		standby, paired := before.Standby(gateway.Key)
 		if !paired {
 			continue
 		}
 		if place, _ := after.Place(gateway.Key); place.Promoted == standby.Key {
-			heirs[gateway.Addr.As4()] = standby.Addr.As4()
+			t.heirs[gateway.Addr.As4()] = standby.Addr.As4()
 		}
 	}
-	if len(heirs) == 0 {
+	if len(t.heirs) == 0 {
 		return
 	}
 	for key, f := range t.flows {
-		if heir, ok := heirs[f.opener]; ok && key.src != f.opener {
-			t.uncount(f.opener)
-			f.opener = heir
-			t.counts[heir]++
-		}
-		if heir, ok := heirs[f.other]; ok && key.dst != f.other {
-			f.other = heir
-		}
+		t.uncount(f.opener)
+		t.bequeath(key, f)
+		t.counts[f.opener]++
 	}
 	t.diary.rewrite()
+}
+
+// bequeath gives the routed ends of a flow to the standbys that were last promoted.
+func (t *flowTable) bequeath(key tuple, f *flow) {
+	if heir, ok := t.heirs[f.opener]; ok && key.src != f.opener {
+		f.opener = heir
+	}
+	if heir, ok := t.heirs[f.other]; ok && key.dst != f.other {
+		f.other = heir
+	}
+}
+
+// isHeldBy reports whether an end is still the machine that a flow has under a member's address.
+// A batch that began before a promotion finds the flow under the standby's already.
+func (p *Pass) isHeldBy(e End, member [4]byte) bool {
+	if holder(e) == member {
+		return true
+	}
+	standby, paired := p.layout.Roster.Standby(e.Member.Key)
+	return paired && e.Routed() && standby.Addr.As4() == member
 }
 
 // PartnerNotes is Notes for this device's partner. The connections of a network stack in this daemon cannot move, so it has none of those.

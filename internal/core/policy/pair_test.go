@@ -99,6 +99,29 @@ func TestConnectionsFollowTheLead(t *testing.T) {
 	}
 }
 
+func TestABatchThatAPromotionOvertakesEndsNoConnection(t *testing.T) {
+	anywhere := func(*roster.Member, netip.Prefix) bool { return true }
+	for self, through := range map[string][2]string{"spare": {"laptop", ""}, "laptop": {"", "spare"}} {
+		s := paired(t, self)
+		s.gate.SetLeader(s.key("gateway"), s.key("spare"))
+		s.connect("laptop", through[0], 9, scannerAt, through[1])
+		before, answer := s.view, s.tcp(scannerAt, 104, "laptop", 9, flagACK)
+		overtaken := s.gate.Begin(&before, s.now)
+
+		s.change(roster.Change{Remove: []wire.Key{s.key("gateway")}})
+		s.want("", through[1], answer)
+		for _, packet := range [][]byte{answer, s.tcp("laptop", 10, scannerAt, 104, flagSYN)} {
+			if v := overtaken.Check(packet, anywhere); v.Refusal != "" {
+				t.Errorf("%s refuses a segment of the older batch: %s", self, v.Refusal)
+			}
+		}
+		s.want("", through[1], s.tcp(scannerAt, 104, "laptop", 10, flagSYN|flagACK))
+		if resets := overtaken.Ended(); resets != nil {
+			t.Errorf("%s resets %+v", self, resets)
+		}
+	}
+}
+
 func TestTheLeaderAndItsSubnetReachEachOtherByTheRules(t *testing.T) {
 	s := paired(t, "spare")
 	s.rules("north", scannerAt+" -> any tcp/104")
