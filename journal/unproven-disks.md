@@ -36,6 +36,14 @@ The devices' word alone was rejected again, because a removal that was signed at
 The minute is the allowance for clocks that votes from the future already had. The scenario relies on it, since its admins sign two seconds before the start.
 It is the weakest proof: a change is lost if it was made after those votes, within that minute, and reached no device that kept its disk.
 
+## What no rule can give
+
+Take two histories. In one, an entry is accepted after the backup and reaches a laptop, which is then switched off. In the other, nothing happens after the backup.
+If the vouchers and the signers' vote records are all restored, everything that can be asked is the same in both, byte for byte.
+So a rule that lets the second mesh go on lets the first fork. To wait for every device would stop the mesh for good at its first lost laptop.
+
+The same holds for an admin's disk that goes back to a snapshot, or a FAT stick that is restored with its files' times. If the forgotten vote has not reached the device at hand, the tool sees just what it saw before that vote.
+
 ## In the simulator
 
 `TestRestores` restores any number of vouchers, and checks every promise but recovery. Of 200 such storms none broke a promise of safety.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
@@ -31,8 +32,7 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 	if e.challenge == (wire.Hash{}) || !a.Answers(r.cfg.Scope, e.challenge) {
 		return fmt.Errorf("%w: that answers no challenge of this run of the daemon", wire.ErrReplayed)
 	}
-	excludes := func(n *chain.Node) bool { return n.Roster == nil || !n.Roster.Authority().IsAdmin(a.Admin) }
-	if lists.Every(append(r.ledger.Nodes(), r.ledger.Head()), excludes) {
+	if !r.mayAttend(a.Admin) {
 		return chain.ErrNotAdmin
 	}
 	r.begin(now)
@@ -45,6 +45,29 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 	return nil
 }
 
+// Forgot notes that an admin's vote record is as old as this disk may be, so that the admin's word shows nothing.
+// It returns the admins who may remember more, for as long as this device must wait for them.
+func (r *Replica) Forgot(now clock.Time, admin wire.Key) (awaited []wire.Key) {
+	if r.ledger.Empty() || !r.v.unprovenSealer() || !r.mayAttend(admin) {
+		return nil
+	}
+	r.begin(now)
+	defer r.finish()
+	if _, attended := r.v.endorsement.attended[admin]; !attended && !slices.Contains(r.restoration.forgot, admin) {
+		r.restoration.forgot = append(r.restoration.forgot, admin)
+		r.put(forgotKey, wire.Encode(r.restoration.forgot))
+		r.v.soon()
+	}
+	return r.v.doubts(noVote).awaited(r.ledger.Head())
+}
+
+func (r *Replica) mayAttend(admin wire.Key) bool {
+	includes := func(n *chain.Node) bool { return n.Roster != nil && n.Roster.Authority().IsAdmin(admin) }
+	return includes(r.ledger.Head()) || slices.ContainsFunc(r.ledger.Nodes(), includes)
+}
+
+func noVote(chain.Vote) bool { return false }
+
 // attendedTip returns a saved entry, with votes of any age, beyond which the admins who have attended show that nothing was sealed.
 // If it changes the admins, they must include one of every quorum of the new admins too.
 func (v *vouching) attendedTip() *chain.Node {
@@ -52,9 +75,9 @@ func (v *vouching) attendedTip() *chain.Node {
 	if len(v.endorsement.attended) < l.Roster().Authority().K {
 		return nil
 	}
-	doubts := v.doubts(func(chain.Vote) bool { return false })
+	doubts := v.doubts(noVote)
 	for _, n := range l.Nodes() {
-		if _, sealable := l.Ballot(n); sealable && doubts.heardEveryQuorum(n) && doubts.endWith(n) {
+		if _, sealable := l.Ballot(n); sealable && doubts.heardEnough(n) && doubts.endWith(n) {
 			return n
 		}
 	}

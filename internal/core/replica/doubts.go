@@ -16,6 +16,8 @@ type doubts struct {
 	ledger *chain.Ledger
 	// heard holds the admins all of whose old votes are known.
 	heard map[wire.Key]bool
+	// forgot holds the admins who cannot be heard, since their records are old too.
+	forgot []wire.Key
 	// held holds those entries that the ledger has, and unheld says that there may be others.
 	held   []*chain.Node
 	unheld bool
@@ -24,11 +26,13 @@ type doubts struct {
 // doubts goes by the admins who have attended, and those who have cast a new vote.
 func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
 	l := v.r.ledger
-	d := doubts{ledger: l, heard: v.heard(isNew)}
+	d := doubts{ledger: l, heard: v.heard(isNew), forgot: v.r.restoration.forgot}
 	voters := map[wire.Hash][]wire.Key{}
 	for admin, entries := range v.endorsement.attended {
 		for entry := range lists.Set(entries) {
-			voters[entry] = append(voters[entry], admin)
+			if d.heard[admin] {
+				voters[entry] = append(voters[entry], admin)
+			}
 		}
 	}
 	absent, nodes, never := d.unheard(l.Head()), l.Nodes(), map[wire.Hash]bool{}
@@ -66,6 +70,9 @@ func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
 	for admin := range v.endorsement.attended {
 		heard[admin] = true
 	}
+	for _, admin := range v.r.restoration.forgot {
+		delete(heard, admin)
+	}
 	return heard
 }
 
@@ -74,11 +81,24 @@ func (d doubts) unheard(n *chain.Node) int {
 	return len(lists.Filter(n.Roster.Authority().Admins, func(admin roster.Admin) bool { return !d.heard[admin.Key] }))
 }
 
-// heardEveryQuorum reports whether one admin has been heard of every quorum that could follow an entry.
-func (d doubts) heardEveryQuorum(n *chain.Node) bool { return d.unheard(n) < n.Roster.Authority().K }
+// awaited returns the admins who could yet be heard, unless one has been of every quorum that could follow an entry.
+func (d doubts) awaited(n *chain.Node) (admins []wire.Key) {
+	a := n.Roster.Authority()
+	if d.unheard(n) < a.K {
+		return nil
+	}
+	for _, admin := range a.Admins {
+		if !d.heard[admin.Key] && !slices.Contains(d.forgot, admin.Key) {
+			admins = append(admins, admin.Key)
+		}
+	}
+	return admins
+}
+
+func (d doubts) heardEnough(n *chain.Node) bool { return len(d.awaited(n)) == 0 }
 
 // endWith reports whether n extends all that may have been sealed.
 func (d doubts) endWith(n *chain.Node) bool {
 	extends := func(other *chain.Node) bool { return d.ledger.Extends(n.Ref(), other.Ref()) }
-	return !d.unheld && d.heardEveryQuorum(d.ledger.Head()) && lists.Every(d.held, extends)
+	return !d.unheld && d.heardEnough(d.ledger.Head()) && lists.Every(d.held, extends)
 }

@@ -235,3 +235,37 @@ func TestVotesFromElsewhereAreDatedByTheWitnessesClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	admins, fresh := m.org.Admins, m.opener()
+	g.Forgot(g.time(), admins[0].Public())
+	g.drain()
+	m.run(time.Second, nil)
+	m.restart(g)
+	if g.voteInTurn(fresh, g.time().Wall, admins[:5]...); m.run(time.Minute, g.leased) {
+		t.Fatal("it has a lease, though that admin and the four absent ones may have saved an entry")
+	}
+	g.attend(admins[5])
+	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
+}
+
+// attend has some admins answer the challenge, each naming its votes that the device holds.
+func (d *device) attend(admins ...wire.Signer) {
+	for _, admin := range admins {
+		var voted []wire.Hash
+		for _, n := range d.Ledger().Nodes() {
+			if n.Voted(admin.Public()) {
+				voted = append(voted, n.Hash)
+			}
+		}
+		challenge, _ := d.Challenge()
+		a, _ := seal.Attend(d.m.org.Scope, admin, challenge, voted...)
+		if err := d.TakeAttendance(d.time(), a); err != nil {
+			d.m.Fatal(err)
+		}
+		d.drain()
+	}
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
 
@@ -12,11 +13,24 @@ const restoredKey = "restored"
 func MarkRestored() store.Batch { return store.Batch{LeaseKey: nil, restoredKey: {1}} }
 
 // A restoration follows a device whose disk bore that mark when it was opened.
-type restoration struct{ began, leased, dropped bool }
+type restoration struct {
+	began, leased, dropped bool
+	// forgot holds the admins whose vote records were lost or restored too.
+	forgot []wire.Key
+}
+
+const forgotKey = "forgot"
 
 func (r *Replica) readRestoration() error {
 	mark, err := r.Get(restoredKey)
 	r.restoration.began = mark != nil
+	if mark == nil {
+		return err
+	}
+	forgot, err := r.Get(forgotKey)
+	if forgot != nil {
+		r.restoration.forgot, err = wire.Decode[[]wire.Key](forgot)
+	}
 	return err
 }
 
@@ -39,6 +53,7 @@ func (r *Replica) dropMark() {
 	if r.restoration.leased && !r.v.unprovenSealer() {
 		r.restoration.dropped = true
 		r.del(restoredKey)
+		r.del(forgotKey)
 	}
 }
 

@@ -24,3 +24,12 @@ func (d *Daemon) Attend(_ context.Context, a seal.Attendance) error {
 	})
 	return err
 }
+
+// Forgot implements api.Service.
+func (d *Daemon) Forgot(ctx context.Context, admin wire.Key) ([]wire.Key, error) {
+	awaited, err := ask(d, func(r *replica.Replica, now clock.Time) ([]wire.Key, error) { return r.Forgot(now, admin), nil })
+	if err != nil {
+		return nil, err
+	}
+	return awaited, d.flush(ctx)
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func gatherVotes(ctx context.Context, svc api.Service) error {
 			}
 		}
 		if len(unheard) == 0 {
-			return askedAll(l)
+			return cmp.Or(askedAll(l), checkNotRestored(ctx, svc))
 		} else if len(unheard) > mostAsked {
 			return errors.New("the mesh is too large to ask every device")
 		}

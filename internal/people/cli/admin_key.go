@@ -80,11 +80,8 @@ every device at which you signed lately has been in touch.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
-			if err := checkNotRestored(ctx, svc); err != nil && !force {
-				return err
-			}
 			if ofDesk {
-				return a.recoverDesk(ctx, svc)
+				return a.recoverDesk(ctx, svc, force)
 			}
 			key, err := a.openKey(ctx, keyFile)
 			if err != nil {
@@ -95,6 +92,9 @@ every device at which you signed lately has been in touch.`,
 			}
 			s := &sitting{app: a, svc: svc, key: key}
 			if err := s.load(ctx); err != nil {
+				return err
+			}
+			if err := checkRecoverable(ctx, svc, key.Public()); err != nil {
 				return err
 			}
 			_, err = key.Record(s.ledger.Scope().Log)
@@ -115,16 +115,20 @@ every device at which you signed lately has been in touch.`,
 	})
 	keyFlag(cmd, &keyFile)
 	cmd.Flags().BoolVar(&ofDesk, "desk", false, "let this device's desk vote again, after a restore")
-	cmd.Flags().BoolVar(&force, "force", false, "recover even at a restored device, which can fork the log if that lacks a vote")
+	cmd.Flags().BoolVar(&force, "force", false, "recover a desk even if its device or the vouchers were restored too, and may lack its votes")
+	cmd.MarkFlagsMutuallyExclusive("key", "force")
 	cmd.MarkFlagsOneRequired("key", "desk")
 	cmd.MarkFlagsMutuallyExclusive("key", "desk")
 	return cmd
 }
 
-func (a *app) recoverDesk(ctx context.Context, svc api.Service) error {
+func (a *app) recoverDesk(ctx context.Context, svc api.Service, force bool) error {
 	admin := desk.Admin(a.state)
 	if admin == "" {
 		return withNext(errors.New("no desk is paired here"), "check --state")
+	}
+	if err := checkRecoverable(ctx, svc, desk.AdminKey(a.state)); err != nil && !force { // a desk cannot be carried to a voucher
+		return err
 	}
 	if err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {
 		return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -67,12 +68,41 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earl
 	return s.svc.Attend(ctx, attendance)
 }
 
-// checkNotRestored keeps a restored key and a restored voucher from vouching for each other.
-func checkNotRestored(ctx context.Context, svc api.Service) error {
-	status, err := svc.Status(ctx)
-	if err != nil || !status.Restored {
+// checkRecoverable keeps an old vote record and a restored device from vouching for each other.
+// At a voucher that waits for the admins, those who have kept their records come first.
+func checkRecoverable(ctx context.Context, svc api.Service, admin wire.Key) error {
+	if challenge, _ := svc.Challenge(ctx); challenge == (wire.Hash{}) { // an earlier release's daemon has none
+		return checkNotRestored(ctx, svc)
+	}
+	awaited, err := svc.Forgot(ctx, admin)
+	if err != nil || len(awaited) == 0 {
 		return err
 	}
-	return withNext(errors.New("this device was restored too, and may lack the same votes"),
-		"run this again once it has a lease; if too few admins have kept their records for that, switch on every device and add --force")
+	l, err := peekLedger(ctx, svc)
+	if err != nil {
+		return err
+	}
+	names := lists.Map(awaited, func(key wire.Key) string { return signer.AdminName(l.Roster().Authority(), key) })
+	slices.Sort(names)
+	return withNext(fmt.Errorf("this voucher was restored too, and these admins may remember what both have lost: %s", someOf(names, 9)),
+		"have them sign here, such as by 'qmesh rotate', or run 'qmesh recover' here if their records are old too; then run this again")
+}
+
+// checkNotRestored refuses a device that was restored, or whose vouchers cannot seal because they were.
+func checkNotRestored(ctx context.Context, svc api.Service) error {
+	l, err := peekLedger(ctx, svc)
+	if err != nil {
+		return err
+	}
+	a := l.Roster().Authority()
+	answering, _ := svc.Answering(ctx, a.Sealers()) // which fills Recovering, if a daemon runs
+	status, err := svc.Status(ctx)
+	const advice = "run this again once the vouchers grant leases, or run it at a restored voucher while its daemon runs"
+	switch {
+	case status.Restored:
+		return withNext(errors.New("this device was restored too, and may lack the same votes"), advice)
+	case len(status.Recovering) > 0 && len(answering) < a.Q():
+		return withNext(errors.New("a voucher was restored too, and may have lost the same votes"), advice)
+	}
+	return err
 }

@@ -82,6 +82,12 @@ func Admin(dir string) string {
 	return p.Request.Name
 }
 
+// AdminKey returns the key of that admin, or zero.
+func AdminKey(dir string) wire.Key {
+	p, _ := pairingDir(dir).paired()
+	return p.Request.Desk.Admin
+}
+
 func (d pairingDir) forget() error {
 	return d.remove(pairingFile, invitationFile, vaultFile, spareVaultFile, damagedVaultFile, stampedFile)
 }
