@@ -248,12 +248,12 @@ func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
 	if g.voteInTurn(fresh, g.time().Wall, admins[:5]...); m.run(time.Minute, g.leased) {
 		t.Fatal("it has a lease, though that admin and the four absent ones may have saved an entry")
 	}
-	g.attend(admins[5])
+	g.attendedBy(admins[5])
 	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
 }
 
-// attend has some admins answer the challenge, each naming its votes that the device holds.
-func (d *device) attend(admins ...wire.Signer) {
+// attendedBy has some admins answer the challenge, each naming its votes that the device holds.
+func (d *device) attendedBy(admins ...wire.Signer) {
 	for _, admin := range admins {
 		var voted []wire.Hash
 		for _, n := range d.Ledger().Nodes() {
