@@ -1,8 +1,9 @@
-# A convicted key still suspends and removes devices
+# A convicted key still suspended and removed devices
 
 - **Found by** an independent tester (a model) of the log.
 - **How it showed.** At a device that held the evidence, the key suspended a laptop, and then made a quorum with four others.
 - **Cause.** Only the tally of changes left convicts out.
-- **Fix.** From format 5 on, a convict suspends nobody. **Still open:** its signature counts as one of a removal's quorum, and is shown as that.
-- **Failed attempt.** We left convicts out of certificates too. Another tester then removed a device at "2 of 3" in two ways: a pardon made the hidden signature count, and a device of the last release counted it anyway. A removal that nobody was shown is worse than one on k valid signatures, so we undid it.
-- **Test.** `TestAConvictSuspendsNobody`.
+- **Fix.** A conviction works as a withdrawal. Each later signature says that the convict has withdrawn, which every release obeys and no pardon undoes. The convict's tool signs no order. From format 5 on, devices also drop its signatures, and it suspends nobody.
+- **Cost.** During a freeze a removal takes k other admins, if there are as many. A quorum whose signers had all not heard of the conviction still stands.
+- **Failed attempt.** We first only left convicts out of certificates. Another tester then removed a device at "2 of 3" in two ways: a pardon made the hidden signature count, and a device of the last release counted it anyway.
+- **Test.** `TestAConvictsSignatureCountsTowardsNoRemoval` and `TestAConvictSuspendsNobody`.

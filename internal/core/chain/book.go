@@ -112,7 +112,7 @@ func (l *Ledger) Removals() (removals []Removal) {
 
 // Removal is Removals for one key.
 func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: removal.SignersOf(append(Standing(l.meantAgainst(key)), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
+	r = Removal{Key: key, Signers: removal.SignersOf(append(l.standingAgainst(key), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
 	r.Needs = l.quorumFor(key)
 	r.Outdated = !r.Complete && has(l.book.barred, key)
 	return r, r.Outdated || len(r.Signers) > 0

@@ -55,6 +55,9 @@ func (l *Ledger) convict(p *Proof) {
 	l.disk.put(proofKey(p.Admin), wire.Encode(p))
 	l.news.Convicted = append(l.news.Convicted, p.Admin)
 	l.news.Urgent.Proofs = append(l.news.Urgent.Proofs, *p)
+	if l.shuns(p.Admin) {
+		l.shedConvicts()
+	}
 }
 
 // dropProofs forgets the proofs that the accepted log has dealt with. Only one is

@@ -221,6 +221,9 @@ func (l *Ledger) takeNews() News {
 var errNoLog = fmt.Errorf("%w: this device has yet to fetch the log", ErrMissing)
 
 func (l *Ledger) addRest(b *Bundle, v *verdict) {
+	addProof := func(p Proof) error { return l.addProof(&p) }
+	serving := l.head.mandate // whose convicts must be known before their orders are counted
+	each(v, lists.Filter(b.Proofs, func(p Proof) bool { return serving.isAdmin(p.Admin) }), addProof)
 	behind := l.head.Header.Position < b.Under
 	if !behind {
 		l.addOrders(b, v)
@@ -245,7 +248,7 @@ func (l *Ledger) addRest(b *Bundle, v *verdict) {
 		l.addOrders(b, v)
 	}
 	each(v, b.Locks, l.addLock)
-	each(v, b.Proofs, func(p Proof) error { return l.addProof(&p) })
+	each(v, lists.Filter(b.Proofs, func(p Proof) bool { return !serving.isAdmin(p.Admin) }), addProof)
 }
 
 func (l *Ledger) addOrders(b *Bundle, v *verdict) {

@@ -69,9 +69,6 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more []Order) map[wire.Key][]
 	return suspended
 }
 
-// convictFormat is the first format in which a convicted admin suspends nobody.
-const convictFormat = 5
-
 func (l *Ledger) maySuspend(r *roster.Roster, admin wire.Key) bool {
 	return r.Authority().IsAdmin(admin) && (l.proofs[admin] == nil || r.Format() < convictFormat)
 }

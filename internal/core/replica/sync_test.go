@@ -221,7 +221,7 @@ func TestWhatWaitsSpreadsAfterAPartition(t *testing.T) {
 	n := chaintest.Child(o.Head, o.Add(newcomer("new")))
 	rival := chaintest.Child(o.Head, o.Add(newcomer("rival")))
 	stolen := []wire.Key{o.Key(laptop(9, 1))}
-	a.take(chain.Bundle{Records: []chain.Record{o.Vote(n.Entry, o.Admins[:3]...)}, Orders: []chain.Order{o.Order(stolen, o.Admins[:3]...)}})
+	a.take(chain.Bundle{Records: []chain.Record{o.Vote(n.Entry, o.Admins[:3]...)}, Orders: []chain.Order{o.Order(stolen, o.Admins[1:4]...)}})
 	b.take(chain.Bundle{Records: []chain.Record{o.Vote(n.Entry, o.Admins[3:5]...)}, Orders: []chain.Order{o.Order(stolen, o.Admins[7:]...)}})
 	b.take(records(o.Vote(rival.Entry, o.Admins[0])))
 	m.link(a, b)

@@ -14,12 +14,20 @@ import (
 // completes returns the keys that this admin's next round would cut off, if its owner also signed against some more.
 func (s *Session) completes(more []wire.Key) []wire.Key {
 	keys := lists.Without(s.Ledger.BarredKeys(), s.device.BarredKeys()) // by signatures that only the record holds
+	if s.Ledger.Disqualified(s.rules.Self) {
+		return keys
+	}
 	for _, r := range s.Ledger.RemovalsOf(lists.SortedSet(slices.Concat(more, s.rules.Joins()))) {
-		if len(lists.Without(r.Signers, []wire.Key{s.rules.Self}))+1 >= max(r.Needs, s.knownQuorum()) && !s.Ledger.Barred(r.Key) {
+		if len(s.cosigners(r))+1 >= max(r.Needs, s.knownQuorum()) && !s.Ledger.Barred(r.Key) {
 			keys = append(keys, r.Key)
 		}
 	}
 	return keys
+}
+
+// cosigners returns the admins beside whose signatures a new one of this admin's would count.
+func (s *Session) cosigners(r chain.Removal) []wire.Key {
+	return lists.Filter(r.Signers, func(admin wire.Key) bool { return admin != s.rules.Self && !s.Ledger.Disqualified(admin) })
 }
 
 // knownQuorum returns the quorum that this admin's signatures name, or 0.

@@ -162,23 +162,12 @@ func TestAConvictSuspendsNobody(t *testing.T) {
 	}
 }
 
-// The next two pass while their faults show.
+// This passes while its fault shows.
 func TestKnownIssueASuspensionReturnsWhenARejecterRetires(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.quarantine(texted)
 	w.reject(w.propose(1, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
 	if w.land(w.retiring(6), 2, 3, 4, 5, 7); len(w.mesh.Suspended()) == 0 {
-		t.Error("if the bug is gone, take it out of the known issues")
-	}
-}
-
-func TestKnownIssueAConvictsSignatureCountsTowardsARemoval(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	w.doubleSign(9)
-	for _, admin := range []int{9, 1, 2, 3, 4} {
-		_, _ = w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.remove(texted)}) // the freeze holds its entry
-	}
-	if !w.mesh.Frozen() || !w.mesh.Barred(w.org.Key(texted)) {
 		t.Error("if the bug is gone, take it out of the known issues")
 	}
 }

@@ -38,7 +38,8 @@ func (s *Signer) SignApprovals() error {
 }
 
 func (s *Signer) approvalOf(c *roster.Change, id wire.Hash) chain.Approval {
-	return chain.Approval{Under: s.Head.AdminsEntry().Position, Made: uint32(max(s.Now, 0)), Heard: s.Ledger.HeardOn(s.Self, c.Remove, []wire.Hash{id})}
+	heard := s.Ledger.StrikingConvicts(s.Ledger.HeardOn(s.Self, c.Remove, []wire.Hash{id}))
+	return chain.Approval{Under: s.Head.AdminsEntry().Position, Made: uint32(max(s.Now, 0)), Heard: heard}
 }
 
 // OwesApprovals reports whether SignApprovals has any to sign.
@@ -52,7 +53,7 @@ func (s *Signer) OwesApprovals() bool {
 }
 
 func (s *Signer) owesApproval(id wire.Hash, a *Approval) bool {
-	serves := s.Head.Roster.Authority().IsAdmin(s.Self) && !s.Behind()
+	serves := s.Head.Roster.Authority().IsAdmin(s.Self) && !s.Behind() && !s.Ledger.Disqualified(s.Self)
 	if !serves || !s.Ledger.TakesApprovals(&a.Change) || s.Ledger.HeldChange(id) == nil {
 		return false
 	}

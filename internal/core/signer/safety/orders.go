@@ -153,6 +153,9 @@ func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
 		return fmt.Errorf("%w: key %s cannot sign a removal order", chain.ErrNotAdmin, s.Self.Short())
 	}
 	l := s.Ledger
+	if l.Disqualified(s.Self) {
+		return fmt.Errorf("%w: this key has signed twice, so it signs no removal until it is pardoned", ErrFrozen)
+	}
 	groups := map[string][]wire.Key{}
 	for _, key := range keys {
 		heard := string(wire.Encode(s.heardOn([]wire.Key{key})))

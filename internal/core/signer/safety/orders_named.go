@@ -32,7 +32,7 @@ func (s *Signer) sign(keys []wire.Key, at uint32) (chain.Order, error) {
 
 func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
 	if s.Record.Authority != nil {
-		return s.Ledger.HeardInAnyFormat(s.Self, keys, nil)
+		return s.Ledger.StrikingConvicts(s.Ledger.HeardInAnyFormat(s.Self, keys, nil))
 	}
 	return s.Ledger.HeardOn(s.Self, keys, nil)
 }
@@ -65,7 +65,7 @@ func (s *Signer) nameNewAuthority() error {
 
 // stale reports whether nameNewAuthority signs one of the record's orders again.
 func (s *Signer) stale(o chain.Order) bool {
-	serves := s.Record.Authority != nil && !s.retired() && s.Head.Roster.Authority().IsAdmin(s.Self)
+	serves := s.Record.Authority != nil && !s.retired() && s.Head.Roster.Authority().IsAdmin(s.Self) && !s.Ledger.Disqualified(s.Self)
 	if !serves || !o.SignedBy(s.Self) || o.Sigs[0].Under.Equal(s.Record.Authority) {
 		return false
 	}

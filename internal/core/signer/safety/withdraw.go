@@ -146,10 +146,11 @@ func (r *Record) disown(keys map[wire.Key]bool) {
 // renew notes that the owner approves a change, of which it may have withdrawn some part.
 func (s *Signer) renew(c *roster.Change, id wire.Hash) {
 	s.no.Keys, s.no.Changes = lists.Without(s.no.Keys, c.Remove), lists.Without(s.no.Changes, []wire.Hash{id})
-	if s.withdrewChange(id) {
+	if s.withdrewChange(id) || s.Ledger.Struck(s.Self, id) {
 		s.yes.Changes = append(s.yes.Changes, id)
 	}
-	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, func(key wire.Key) bool { return s.withdrew(key) || s.Overruled(key) })...)
+	lapsed := func(key wire.Key) bool { return s.withdrew(key) || s.Overruled(key) || s.Ledger.Struck(s.Self, key) }
+	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, lapsed)...)
 }
 
 // Overruled reports whether a quorum has rejected this admin's signature against a key. To ask again it signs a renewal.
