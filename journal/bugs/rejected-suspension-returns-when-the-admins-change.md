@@ -3,6 +3,8 @@
 - **Found by** an independent tester (a model) of the log.
 - **How it showed.** Five of nine admins lifted a quarantine. Adding a tenth admin, or replacing one of the five, cut the laptop off again.
 - **Cause.** The rejections were held to today's quorum.
-- **Fix.** They are enough if they were a quorum at any time since the first. **Still open:** if a rejecter retires and leaves too few, the suspension returns until another admin rejects it. Not every device can get a retired admin's word.
+- **Fix.** They are enough if they were a quorum at any time since the first. From format 5 on, a change that retires an admin logs each rejected signature, since not every device can get a retired admin's word.
+- **Cost.** A retirement that was proposed before such a rejection must be proposed afresh. Format 4 keeps the bug, and its prompt says so.
+- **Not chosen.** Passing on retired admins' words would let a stolen retired key help to free a thief.
 - **Failed attempt.** We counted every retired admin as against. Another tester then freed a thief by replacing one of the signers, so we undid that.
-- **Test.** `TestARejectedSuspensionOutlastsAChangeOfAdmins`.
+- **Test.** `TestARejectedSuspensionOutlastsAChangeOfAdmins` and `TestARejectedSuspensionOutlastsItsRejecters`.

@@ -62,6 +62,7 @@ func TestTheFrozenHistoryUsesEveryFieldOfFormat4(t *testing.T) {
 		used[field] = true
 	}
 	used["Change.KeepOpen"] = (&roster.Change{KeepOpen: []uint64{0}}).NeedsFormat() > 4
+	used["Change.Releases"] = (&roster.Change{Releases: []roster.Release{{}}}).NeedsFormat() > 4
 	for field, ok := range used {
 		if !ok {
 			t.Errorf("%s is not in the history: a new field needs a new format, with a history of its own", field)

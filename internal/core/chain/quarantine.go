@@ -54,7 +54,7 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more []Order) map[wire.Key][]
 			}
 		}
 		for _, admin := range sortedSet(removal.SignersOf(sigs)) {
-			if grounds := removal.GroundsOf(sigs, admin); l.maySuspend(r, admin) && !l.released(r.Authority(), key, admin) {
+			if grounds := removal.GroundsOf(sigs, admin); l.maySuspend(r, admin) && !l.released(r, key, admin) {
 				byGrounds[grounds] = append(byGrounds[grounds], matter{admin, key})
 			}
 		}
@@ -76,8 +76,13 @@ func (l *Ledger) maySuspend(r *roster.Roster, admin wire.Key) bool {
 // released reports whether a quorum has rejected an admin's signature against a key. That signature
 // still counts towards the removal, and never again towards a suspension.
 //
-// The quorum may be that of any time since the first rejection. Retired admins' words do not reach every device, so they do not count.
-func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
+// The quorum may be that of any time since the first rejection. Retired admins' words do not reach every device, so they do not count,
+// and the change that retires them logs what they had helped to release.
+func (l *Ledger) released(r *roster.Roster, key, signer wire.Key) bool {
+	if r.Released(roster.Release{Device: key, Signer: signer}) {
+		return true
+	}
+	a := r.Authority()
 	words := lists.Filter(l.WithdrawalsFor(key), func(w Withdrawal) bool { return has(w.Opposes, signer) && a.IsAdmin(w.Admin) })
 	if len(words) == 0 {
 		return false
@@ -97,7 +102,26 @@ func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 
 // Outvoted returns the admins whose signatures against a key count, although a quorum has rejected them.
 func (l *Ledger) Outvoted(key wire.Key) []wire.Key {
-	return slices.DeleteFunc(removal.SignersOf(l.meantAgainst(key)), func(signer wire.Key) bool { return !l.released(l.Roster().Authority(), key, signer) })
+	return slices.DeleteFunc(removal.SignersOf(l.meantAgainst(key)), func(signer wire.Key) bool { return !l.released(l.Roster(), key, signer) })
+}
+
+// Releases returns those that rest on rejections alone, and keep a signature from suspending a device.
+func (l *Ledger) Releases() (all []roster.Release) {
+	for _, key := range lists.Filter(sortedKeys(l.book.naming), l.Roster().MaySuspend) {
+		for _, signer := range sortedSet(l.Outvoted(key)) {
+			if r := (roster.Release{Device: key, Signer: signer}); !l.Barred(key) && !l.Roster().Released(r) {
+				all = append(all, r)
+			}
+		}
+	}
+	return all
+}
+
+// ReleasesLostUnder returns those of Releases that would not hold under another roster.
+func (l *Ledger) ReleasesLostUnder(r *roster.Roster) []roster.Release {
+	return lists.Filter(l.Releases(), func(lost roster.Release) bool {
+		return r.Authority().IsAdmin(lost.Signer) && !l.released(r, lost.Device, lost.Signer)
+	})
 }
 
 // Accusers returns the admins who are known to have signed against a key, whether or not they still mean it, in order.

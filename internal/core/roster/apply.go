@@ -96,6 +96,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	if len(c.KeepOpen) > 0 {
 		d.settings.KeptOpen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.settings.KeptOpen, c.KeepOpen))))
 	}
+	d.logReleases(c.Releases)
 	if c.Close {
 		d.settings.ClosedBy = max(d.settings.ClosedBy, c.Base)
 	}

@@ -92,6 +92,8 @@ type Change struct {
 	Warrant *Warrant `cbor:"123,keyasint,omitzero" json:",omitempty"`
 	// KeepOpen holds the positions of authorities that only a Close may end, however far the admins outgrow them. It needs format 5.
 	KeepOpen []uint64 `cbor:"140,keyasint,omitempty" json:",omitempty"`
+	// Releases logs what a quorum has rejected, since the rejections of DropAdmins retire with them. It needs format 5.
+	Releases []Release `cbor:"141,keyasint,omitempty" json:",omitempty"`
 }
 
 // IsCancellation reports whether the change cancels another, and does nothing else.

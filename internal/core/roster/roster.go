@@ -49,6 +49,7 @@ type settings struct {
 	Aliases    []Alias   `cbor:"40,keyasint,omitempty"` // sorted by network and subnet
 	ClosedBy   uint64    `cbor:"50,keyasint,omitempty"`
 	KeptOpen   []uint64  `cbor:"140,keyasint,omitempty"` // sorted
+	Releases   []Release `cbor:"141,keyasint,omitempty"` // sorted
 	// Traces holds what is left of the precedents just before those, oldest first.
 	Traces [][]byte `cbor:"13,keyasint,omitempty"`
 

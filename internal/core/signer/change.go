@@ -52,7 +52,7 @@ func Intent(c roster.Change) wire.Hash {
 	c.Nonce, c.Base, c.Seen = [8]byte{}, 0, 0
 	c.Reason, c.Made, c.Follows = "", 0, nil
 	c.Revives, c.FirstLogged, c.Warrant = nil, 0, nil
-	c.KeepOpen = nil
+	c.KeepOpen, c.Releases = nil, nil
 	c.Close = c.Close && c.ID() == (&roster.Change{Close: true}).ID() // beside anything else, the tool has added it
 	if rotates(&c) {
 		c.Secret = &secret.Envelope{}

@@ -162,9 +162,38 @@ func TestAConvictSuspendsNobody(t *testing.T) {
 	}
 }
 
-// This passes while its fault shows.
-func TestKnownIssueASuspensionReturnsWhenARejecterRetires(t *testing.T) {
+func TestARejectedSuspensionOutlastsItsRejecters(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.quarantine(texted)
+	dark := w.mesh.Clone()
+	w.reject(w.propose(1, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
+	w.land(w.retiring(6), 2, 3, 4, 5, 6)
+	if w.sync(dark); len(w.mesh.Suspended())+len(dark.Suspended()) > 0 {
+		t.Fatal("the device is suspended again")
+	}
+	if w.signAgainst(w.mesh, 7); len(w.mesh.Suspended()) == 0 {
+		t.Error("another admin cannot suspend it")
+	}
+}
+
+func TestARetirementThatMissedARejectionIsProposedAfresh(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.quarantine(texted)
+	alarm := w.propose(1, w.mesh, w.remove(texted))
+	early := w.propose(2, w.mesh, w.retiring(6))
+	w.reject(alarm, 2, 3, 4, 5, 6)
+	if w.begin(3, w.mesh).Misapplied(w.item(early)) == nil {
+		t.Error("it may be approved")
+	}
+	w.reject(early, 2)
+	if w.land(w.retiring(6), 2, 3, 4, 5, 6); len(w.mesh.Suspended()) > 0 {
+		t.Error("the device is suspended again")
+	}
+}
+
+// This passes while its fault shows.
+func TestKnownIssueInFormat4ASuspensionReturnsWhenARejecterRetires(t *testing.T) {
+	w := newWorldIn(t, 4, 9, 0)
 	w.quarantine(texted)
 	w.reject(w.propose(1, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
 	if w.land(w.retiring(6), 2, 3, 4, 5, 7); len(w.mesh.Suspended()) == 0 {

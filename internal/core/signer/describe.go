@@ -319,6 +319,9 @@ func (d *describer) authority(c *roster.Change) {
 	if len(c.KeepOpen) > 0 {
 		d.say("let today's quorum go on removing devices until every site knows of this, since some may be cut off")
 	}
+	for _, r := range c.Releases {
+		d.say("never let the signature of %s suspend %s again, since a quorum has rejected it", d.admin(r.Signer), d.device(r.Device))
+	}
 	if c.Close {
 		d.say("close the former admins' authority: only the admins of entry %d and later can then remove a device, also at a site that is cut off", c.Base)
 	}

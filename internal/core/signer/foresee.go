@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 
 	"qmesh/internal/base/wire"
@@ -37,13 +38,13 @@ func (s *Session) makeForecast() forecast {
 }
 
 // Misapplied refuses an undecided item that the log would not apply as it is shown, after those that wait ahead of it,
-// or that would keep a leaver in. It holds up no other removal, and no change of who may sign or seal that the others have to wait for.
+// or that would keep a leaver in or suspend a device again. It holds up no other removal, and no change of who may sign or seal that the others have to wait for.
 func (s *Session) Misapplied(item Item) error {
 	c := item.Change()
 	if item.Settled() || item.Reseat || s.Frozen {
 		return nil
 	}
-	if err := s.outlastsALeaver(c); err != nil {
+	if err := cmp.Or(s.outlastsALeaver(c), s.losesARelease(c)); err != nil {
 		return err
 	}
 	if len(c.Remove) > 0 || c.Seen == 0 {

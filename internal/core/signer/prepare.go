@@ -32,7 +32,7 @@ type Proposal struct {
 // waits if it does the same, or else a new one. It refuses a change that would
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
-	p.Change.Reseat = p.Reseat
+	p.Change.Reseat, p.Change.Releases = p.Reseat, s.releasesFor(&p.Change)
 	p.Change.Edit = append(slices.Clip(p.Change.Edit), outOfNowhere(s.Tip.Roster, &p.Change)...)
 	if !p.Reseat && p.Change.Merges() { // a reseat names its vouchers whatever else waits
 		p.Change.Seen = s.Head.Roster.Revision()
@@ -107,7 +107,7 @@ func (s *Session) spent(item Item) bool {
 	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is reversed
 		return true
 	}
-	return s.overtaken(&c) || s.overruled(c)
+	return s.overtaken(&c) || s.overruled(c) || !item.Settled() && s.losesARelease(c) != nil
 }
 
 // overtaken reports whether the owner approved c and then something that may

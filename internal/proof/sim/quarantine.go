@@ -113,7 +113,7 @@ func (o *oracle) checkSuspended(n *node) {
 						against = append(against, word)
 					}
 				}
-				released := o.wereAQuorum(against, admin.Key, l.Head())
+				released := o.wereAQuorum(against, admin.Key, l.Head()) || r.Released(roster.Release{Device: key, Signer: admin.Key})
 				if released && member {
 					o.w.seen["releases by a quorum"]++
 				}
