@@ -24,6 +24,14 @@ func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, p
 	return r.newDraft().applyAll(judges, changes)
 }
 
+// Reflects reports whether r is already as a change would make it, if no concurrent change overruled any part.
+func (r *Roster) Reflects(c Change) bool {
+	d := r.newDraft()
+	d.revised, c.Seen = c.Seen > 0, 0
+	after, _ := d.applyAll(r.Authority(), []Change{c})
+	return after.Root() == r.Root()
+}
+
 func (r *Roster) newDraft() *draft {
 	d := &draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget, ends: map[Expiry]int{}}
 	d.settings.Pools, d.recent, d.edited = slices.Clone(d.settings.Pools), nil, map[string]Network{}
@@ -60,6 +68,8 @@ type draft struct {
 	// change is the place of the change in hand.
 	change int
 	work   budget
+	// revised means that members are edited as by a change with a revision, though this one has none.
+	revised bool
 }
 
 func (d *draft) apply(written *Change, parent *Authority) {
@@ -82,7 +92,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1], Replaces: old}, add(m))
 	}
 	edit := d.edit
-	if c.Seen > 0 {
+	if c.Seen > 0 || d.revised {
 		edit = d.editMember
 	}
 	for i, e := range c.Edit {

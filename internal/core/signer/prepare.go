@@ -145,9 +145,8 @@ func (s *Session) overruled(c roster.Change) bool {
 
 // changesNothing reports whether r is already as a change would make it. The precedent that a revision leaves does not count.
 func changesNothing(r *roster.Roster, c roster.Change) bool {
-	c.Seen, c.Warrant = 0, nil
-	after, _ := r.Apply(c)
-	return after.Root() == r.Root()
+	c.Warrant = nil
+	return r.Reflects(c)
 }
 
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
