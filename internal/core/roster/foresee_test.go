@@ -52,3 +52,24 @@ func TestToolsRefuseWhatOneEntryWouldHaveNoBudgetFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitingEditBringsBackNoRuleThatWasClearedAndNotAddedAgain(t *testing.T) {
+	for _, format := range []uint64{4, roster.MergeFormat} {
+		r := pairedCoop(t, format)
+		rules := parseRules(t, r, "any -> any icmp", "tag:vendor -> any tcp/22", "any -> any tcp/443")
+		editing := func(e roster.NetworkEdit) roster.Change {
+			e.Name = "d"
+			return roster.Change{Seen: r.Revision(), Networks: []roster.NetworkEdit{e}}
+		}
+		r = apply(t, r, editing(roster.NetworkEdit{Allow: rules[:2]}))
+		waiting := editing(roster.NetworkEdit{Allow: rules[2:]})
+		r = apply(t, r, editing(roster.NetworkEdit{Open: true}))
+		r = apply(t, r, editing(roster.NetworkEdit{Allow: rules[:1]}))
+		f, err := r.Forecast().Then(waiting)
+		n, _ := f.After.Network("d")
+		right := slices.EqualFunc(n.Rules, []roster.Rule{rules[0], rules[2]}, roster.Rule.Equal)
+		if right != (format == roster.MergeFormat) || right != (err == nil) {
+			t.Errorf("in format %d there are %d rules, and the tools say %v", format, len(n.Rules), err)
+		}
+	}
+}

@@ -105,12 +105,12 @@ func (m *merge) allow(network string, rules, more []Rule) []Rule {
 }
 
 // reinstate returns a network's rules as if no concurrent change had cleared them,
-// since any other edit means that the network is to have rules.
+// since any other edit means that the network is to have rules. A clearing stands once a later edit has built on it.
 func (m *merge) reinstate(n Network) []Rule {
 	rules := n.Rules
 	for i, p := range m.rivals {
 		for _, e := range p.Networks {
-			if e.Name != n.Name || !e.Open {
+			if e.Name != n.Name || !e.Open || m.builtOn(i, n.Name) {
 				continue
 			}
 			if n.Open() {
@@ -127,4 +127,15 @@ func (m *merge) reinstate(n Network) []Rule {
 		}
 	}
 	return rules
+}
+
+// builtOn reports whether a network's rules were edited again by a proposer who had seen one of the rivals.
+func (m *merge) builtOn(i int, network string) bool {
+	earlier := m.rivals[i]
+	return m.mergesExactly() && slices.ContainsFunc(m.rivals[i+1:], func(later rival) bool {
+		if !editsRules(later.Change, network, func(e *NetworkEdit) bool { return !e.Open }) {
+			return false
+		}
+		return later.Seen > earlier.revision || m.among(earlier.Change, nonces(later.Follows))
+	})
 }

@@ -518,7 +518,7 @@ func TestAReplacementGivesBackNoSeatUnasked(t *testing.T) {
 }
 
 func TestThePromptNamesTheRulesThatComeBack(t *testing.T) {
-	r := newWorld(t, 9, 0).mesh.Roster()
+	r := newWorldIn(t, 4, 9, 0).mesh.Roster()
 	rule := func(port uint16) []roster.Rule {
 		return []roster.Rule{{Proto: 6, Ports: []roster.PortRange{{First: port, Last: port}}}}
 	}
