@@ -164,11 +164,14 @@ func nonces(ids []wire.Hash) map[[8]byte]bool {
 	return all
 }
 
-// precedentOf returns what c takes away or sets, apart from rules.
-func precedentOf(c *Change, retirements bool) *Change {
+// precedentOf returns what c takes away or sets, apart from rules. Only an exact one has the panel and standbys' retirements.
+func precedentOf(c *Change, exact bool) *Change {
 	p := &Change{
 		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix, Quarantine: c.Quarantine,
 		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins, Revoke: c.Revoked(),
+	}
+	if exact && c.Panel != nil && len(*c.Panel) <= MaxPanel {
+		p.Panel = c.Panel
 	}
 	added := make([]wire.Key, len(c.AddAdmins))
 	for i, admin := range c.AddAdmins {
@@ -176,7 +179,7 @@ func precedentOf(c *Change, retirements bool) *Change {
 	}
 	p.DropAdmins = amend(p.DropAdmins, added, nil)
 	for _, e := range c.Edit {
-		if !retirements || !e.retires() {
+		if !exact || !e.retires() {
 			e.Standby = nil
 		}
 		e = MemberEdit{
@@ -198,7 +201,7 @@ func (e *MemberEdit) empty() bool { return len(e.Join)+len(e.Tag)+len(e.AddRoute
 
 // items measures a precedent.
 func (c *Change) items() int {
-	n := len(c.Follows) + len(c.Revives) + len(c.DropVouchers) + len(c.DropAdmins) + len(c.Revoke) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
+	n := len(c.Follows) + len(c.Revives) + len(c.DropVouchers) + len(c.DropAdmins) + len(c.Revoke) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil, c.Panel != nil)
 	for i := range c.Edit {
 		n += c.Edit[i].items()
 	}
@@ -353,6 +356,9 @@ func (m *merge) authority(c *Change) {
 	c.Suffix, lost.Suffix = strictest(m.on(suffixTopic), c.Suffix, m.Suffix(), strings.Compare, func(p *Change) string { return p.Suffix })
 	c.Quarantine, lost.Quarantine = strictest(m.on(quarantineTopic), c.Quarantine, new(m.Quarantine()),
 		func(a, b *Quarantine) int { return a.Compare(*b) }, func(p *Change) *Quarantine { return p.Quarantine })
+	if m.mergesExactly() {
+		c.Panel, lost.Panel = strictest(m.on(panelTopic), c.Panel, new(m.Panel()), comparePanels, func(p *Change) *[]wire.Key { return m.seatable(p.Panel) })
+	}
 	c.M, lost.M = strictest(m.on(mTopic), c.M, &now.WantM, func(a, b *int) int { return m.rankM(*b) - m.rankM(*a) },
 		func(p *Change) *int { return m.attainable(p.M, now.WantM, len(now.Vouchers)) })
 	c.Quorum, lost.Quorum = strictest(m.on(quorumTopic), c.Quorum, &now.WantK, func(a, b *int) int { return cmp.Compare(*b, *a) },

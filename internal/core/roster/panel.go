@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,4 +30,18 @@ func (d *draft) changePanel(keys *[]wire.Key) error {
 	}
 	d.settings.Panel = slices.Compact(slices.SortedFunc(slices.Values(*keys), wire.Key.Compare))
 	return nil
+}
+
+// comparePanels puts first the panel that can lose more hubs.
+func comparePanels(a, b *[]wire.Key) int {
+	x, y := lists.SortedSet(*a), lists.SortedSet(*b)
+	return cmp.Or(cmp.Compare(len(y), len(x)), slices.CompareFunc(x, y, wire.Key.Compare))
+}
+
+// seatable returns a rival's panel, or nil if it names a device that is no voucher.
+func (d *draft) seatable(panel *[]wire.Key) *[]wire.Key {
+	if panel == nil || !lists.Every(*panel, d.authority.IsVoucher) {
+		return nil
+	}
+	return panel
 }

@@ -34,6 +34,7 @@ var (
 	leaseTopic, suffixTopic   = kindTopic("lease"), kindTopic("suffix")
 	mTopic, quorumTopic       = kindTopic("m"), kindTopic("quorum")
 	quarantineTopic           = kindTopic("quarantine")
+	panelTopic                = kindTopic("panel")
 	delegateTopic             = kindTopic("delegate")
 )
 
@@ -75,6 +76,7 @@ func traceOf(p *Change) []byte {
 	add(p.M != nil, mTopic)
 	add(p.Quorum != nil, quorumTopic)
 	add(p.Quarantine != nil, quarantineTopic)
+	add(p.Panel != nil, panelTopic)
 	slices.SortFunc(all, bytes.Compare)
 	return bytes.Join(slices.CompactFunc(all, bytes.Equal), nil)
 }
