@@ -25,16 +25,13 @@ type Conflict struct {
 // that waits, and with what has been saved since the item was made.
 func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict {
 	tip := read(safety.Read(l), names{}).Tip
-	live := func(item Item) bool {
-		return item.Stage != Saved && !item.Rejected && !item.Reseat
-	}
 	all := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.Stage == Saved || item.Reseat })
 	asked, place := len(all), map[wire.Hash]int{}
 	for _, item := range all {
 		place[item.id] = len(waiting) // a new change follows all that waits
 	}
 	for i, item := range waiting {
-		if _, listed := place[item.id]; !listed && live(item) {
+		if _, listed := place[item.id]; !listed && item.competes() {
 			all = append(all, item)
 		}
 		place[item.id] = i

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/signer"
 )
 
@@ -105,5 +106,20 @@ func TestAPardonRevivesNoApproval(t *testing.T) {
 		w.approve(w.mesh, id, 9)
 		w.routine(1, 2, 3, 4, 5, 6, 7, 8)
 		w.expect("guest")
+	}
+}
+
+func TestTheAdviceOnAFreezeCanBeFollowed(t *testing.T) {
+	for admins, thaws := range map[int]bool{9: true, 2: false} {
+		w := newWorld(t, admins, 0)
+		for _, name := range []string{"one", "other"} {
+			_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(chaintest.Child(w.org.Head, w.add(name)).Entry, w.key(1), w.key(2))}})
+			w.must(err)
+		}
+		sit := signer.Survey(w.mesh)
+		notes, who := strings.Join(sit.Notes, "\n"), sit.Convicted[0]+" "+sit.Convicted[1]
+		if !strings.Contains(notes, "qmesh pardon "+who) || strings.Contains(notes, "qmesh thaw "+who) != thaws {
+			t.Errorf("with %d admins the advice is %q", admins, notes)
+		}
 	}
 }

@@ -3,9 +3,13 @@ package signer
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // A forecast is what the changes that wait would come to, in the order in which they wait.
@@ -17,9 +21,8 @@ type forecast struct {
 	after  roster.Forecast
 }
 
-func (s *Session) makeForecast() forecast {
-	waiting := s.Beside()
-	f := forecast{of: s.surveyed, faults: map[wire.Hash]error{}, after: s.Tip.Roster.Forecast()}
+func (b *board) makeForecast(waiting []Item) forecast {
+	f := forecast{faults: map[wire.Hash]error{}, after: b.Tip.Roster.Forecast()}
 	for i, item := range waiting {
 		var err error
 		f.after, err = f.after.Then(item.Change())
@@ -27,7 +30,7 @@ func (s *Session) makeForecast() forecast {
 		if err == nil || !item.Settled() {
 			continue
 		}
-		if _, alone := s.Tip.Roster.Forecast().Then(item.Change()); alone != nil {
+		if _, alone := b.Tip.Roster.Forecast().Then(item.Change()); alone != nil {
 			continue
 		}
 		for _, ahead := range waiting[:i] { // nobody can stop it, so it has to pass them
@@ -40,22 +43,42 @@ func (s *Session) makeForecast() forecast {
 // Misapplied refuses an undecided item that the log would not apply as it is shown, after those that wait ahead of it,
 // or that would keep a leaver in or suspend a device again. It holds up no other removal, and no change of who may sign or seal that the others have to wait for.
 func (s *Session) Misapplied(item Item) error {
+	return s.misapplied(item, s.Beside, func() forecast {
+		if s.surveyed == nil || s.forecast.of != s.surveyed {
+			s.forecast = s.makeForecast(s.Beside())
+			s.forecast.of = s.surveyed
+		}
+		return s.forecast
+	})
+}
+
+func (b *board) misapplied(item Item, beside func() []Item, foresee func() forecast) error {
 	c := item.Change()
-	if item.Settled() || item.Reseat || s.Frozen {
+	if item.Settled() || item.Reseat || b.Frozen {
 		return nil
 	}
-	if err := cmp.Or(s.outlastsALeaver(c), s.losesARelease(c)); err != nil {
+	if err := cmp.Or(b.outlastsALeaver(c, beside), b.losesARelease(c)); err != nil {
 		return err
 	}
 	if len(c.Remove) > 0 || c.Seen == 0 {
 		return nil
 	}
-	if s.surveyed == nil || s.forecast.of != s.surveyed {
-		s.forecast = s.makeForecast()
-	}
-	err, waits := s.forecast.faults[item.id]
+	f := foresee()
+	err, waits := f.faults[item.id]
 	if !waits {
-		_, err = s.forecast.after.Then(c)
+		_, err = f.after.Then(c)
 	}
 	return err
+}
+
+// AdviseAgainst says of each Misapplied one among some waiting items why it is refused, and makes rejecting it the next step.
+func AdviseAgainst(l *chain.Ledger, waiting, items []Item) {
+	b, beside := read(safety.Read(l), names{}), lists.Filter(waiting, Item.competes)
+	foresee := sync.OnceValue(func() forecast { return b.makeForecast(beside) })
+	for i := range items {
+		if err := b.misapplied(items[i], func() []Item { return beside }, foresee); err != nil {
+			items[i].say("It cannot be approved: %v.", err)
+			items[i].Next = rejecting(items[i].ID)
+		}
+	}
 }

@@ -10,15 +10,15 @@ import (
 
 // outlastsALeaver refuses a change that gives a person a device, if the removal of
 // all that person's devices was not accepted when the change was made, and misses that one.
-func (s *Session) outlastsALeaver(c roster.Change) error {
+func (b *board) outlastsALeaver(c roster.Change, beside func() []Item) error {
 	if len(c.Add)+len(c.Edit) == 0 {
 		return nil
 	}
-	rivals, waiting := savedSince(s.Ledger, s.Tip, c.Base), []roster.Change{c}
-	for _, item := range s.Beside() {
+	rivals, waiting := savedSince(b.Ledger, b.Tip, c.Base), []roster.Change{c}
+	for _, item := range beside() {
 		rivals, waiting = append(rivals, savedChange{item.Change(), item.id}), append(waiting, item.Change())
 	}
-	given := givenBy(s.Tip.Roster, c, waiting)
+	given := givenBy(b.Tip.Roster, c, waiting)
 	for _, rival := range lists.Filter(rivals, func(rival savedChange) bool { return rival.Reason != "" && len(rival.Remove) > 0 }) {
 		removed := lists.Set(rival.Remove)
 		for _, m := range given {

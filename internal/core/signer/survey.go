@@ -250,10 +250,9 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}
 	if b.Frozen {
-		who := sit.Convicted[0]
 		sit.Notes = append(sit.Notes,
 			fmt.Sprintf("The log is frozen, because %s signed twice. Tunnels, leases and removals still work.", list(sit.Convicted)),
-			fmt.Sprintf("To retire that key run 'qmesh thaw %s'. If it was an accident, run 'qmesh pardon %s'.", who, who))
+			b.thawAdvice(sit.Convicted))
 	}
 	return sit
 }

@@ -18,10 +18,10 @@ import (
 
 // Beside returns the items that are not saved and may yet land, apart from those that the owner has rejected.
 func (s *Session) Beside() []Item {
-	return lists.Filter(s.Survey().Waiting, func(item Item) bool {
-		return item.Stage != Saved && !item.Rejected && !item.Reseat
-	})
+	return lists.Filter(s.Survey().Waiting, Item.competes)
 }
+
+func (i Item) competes() bool { return i.Stage != Saved && !i.Rejected && !i.Reseat }
 
 func (s *Session) approvedItems() []Item {
 	return lists.Filter(s.Beside(), func(item Item) bool { return item.Approved || item.Settled() })

@@ -59,6 +59,7 @@ changes in full. With --key, also show your own approvals and rejections.`,
 			if err != nil {
 				return err
 			}
+			signer.AdviseAgainst(l, waiting, sit.Waiting)
 			conflicts := signer.Conflicts(l, waiting, sit.Waiting)
 			for i := range sit.Waiting {
 				item := &sit.Waiting[i]

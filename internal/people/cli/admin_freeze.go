@@ -11,7 +11,6 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
@@ -66,7 +65,7 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 		}
 	}
 	d := decision{proposal: true}
-	var c roster.Change
+	var retiring []wire.Key
 	for _, key := range convicts {
 		switch name := signer.AdminName(auth, key); {
 		case slices.Contains(pardoned, key):
@@ -79,7 +78,7 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 			waiting := s.view.Beside()
 			retires := func(item signer.Item) bool { return item.Approved && slices.Contains(item.Change().DropAdmins, key) }
 			if i := slices.IndexFunc(waiting, retires); i < 0 {
-				c.DropAdmins = append(c.DropAdmins, key)
+				retiring = append(retiring, key)
 			} else if !slices.ContainsFunc(d.approve, retires) { // signing that again is the thaw
 				d.approve = append(d.approve, waiting[i])
 			}
@@ -87,11 +86,8 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 			return withNext(fmt.Errorf("%s signed twice too", name), "decide on them all at once, with 'qmesh thaw NAME --pardon NAME'")
 		}
 	}
-	if len(c.DropAdmins) > 0 {
-		if auth.WantK > len(auth.Admins)-len(c.DropAdmins) {
-			c.Quorum = new(0)
-		}
-		item, err := s.view.Prepare(signer.Proposal{Change: c})
+	if len(retiring) > 0 {
+		item, err := s.view.Prepare(signer.Proposal{Change: signer.Retiring(auth, retiring)})
 		if err != nil {
 			return withNext(err, "pardon them, and replace them afterwards")
 		}
