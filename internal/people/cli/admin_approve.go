@@ -324,12 +324,14 @@ your own signature on the removal that it asked for. So does rejecting that remo
 		if err != nil || len(ids) == 0 {
 			return err
 		}
-		given := len(ids)
 		items, err := s.find(ctx, ids)
 		if err != nil {
 			return err
 		}
-		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
+		logged := func(id string) bool {
+			return !slices.ContainsFunc(items, func(item signer.Item) bool { return startsID(id, item.Hash()) })
+		}
+		if slices.ContainsFunc(ids, logged) || slices.ContainsFunc(items, s.pastRejecting) {
 			return errPastRejecting
 		}
 		behind, err := s.reportsBehind(ctx, items)
