@@ -27,6 +27,9 @@ func LeaverReason(owner, more string) string {
 	return strings.TrimSuffix(leaverPrefix+owner+"; "+more, "; ")
 }
 
+// IsLeaverReason reports whether a reason is a LeaverReason.
+func IsLeaverReason(reason string) bool { return strings.HasPrefix(reason, leaverPrefix) }
+
 // SaysLeft reports whether a reason is a LeaverReason for a person.
 func SaysLeft(reason, owner string) bool {
 	return owner != "" && strings.HasPrefix(strings.ToLower(reason+"; "), strings.ToLower(leaverPrefix+owner+"; "))

@@ -2,8 +2,10 @@ package signer
 
 import (
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
@@ -44,4 +46,44 @@ func givenBy(r *roster.Roster, c roster.Change, waiting []roster.Change) (given 
 		}
 	}
 	return given
+}
+
+// Stragglers returns the removals that finish those of leavers among some items. Each is of the devices that were given
+// to its person by admins who had not heard of the leaving, in changes that are past rejecting.
+func (s *Session) Stragglers(items []Item) (more []Item, _ error) {
+	for _, item := range items {
+		c := item.Change()
+		missed := s.missedBy(c)
+		if len(missed) == 0 {
+			continue
+		}
+		rest, err := s.Prepare(Proposal{Change: roster.Change{Remove: missed, Reason: c.Reason}})
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(slices.Concat(items, more), func(other Item) bool { return other.id == rest.id }) {
+			more = append(more, rest)
+		}
+	}
+	return more, nil
+}
+
+func (s *Session) missedBy(c roster.Change) (keys []wire.Key) {
+	if !c.OnlyRemoves() || !removal.IsLeaverReason(c.Reason) {
+		return nil
+	}
+	decided := lists.Map(lists.Filter(s.Beside(), Item.Settled), Item.Change)
+	after, _ := s.Tip.Roster.Apply(decided...)
+	for _, saved := range savedSince(s.Ledger, s.Tip, c.Base) {
+		decided = append(decided, saved.Change)
+	}
+	for _, rival := range decided {
+		for _, given := range givenBy(after, rival, nil) {
+			m, stays := after.Member(given.Key)
+			if stays && removal.SaysLeft(c.Reason, m.Owner) && !after.IsGateway(m) {
+				keys = append(keys, m.Key)
+			}
+		}
+	}
+	return lists.Filter(lists.Without(lists.SortedSet(keys), c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) && !s.spared(key) })
 }

@@ -285,6 +285,14 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d dec
 			return d, 0, err
 		}
 	}
+	stragglers, err := s.view.Stragglers(d.approve)
+	for _, item := range stragglers {
+		s.notef("This also signs %s, since the leaver was given more devices while the removal waited.", item.ID)
+	}
+	if err != nil { // which must not hold up the rest
+		s.notef("WARNING: a leaver was given more devices while the removal waited, and they are NOT removed: %s.", failureLine(err))
+	}
+	d.approve = append(d.approve, stragglers...)
 	return d, leftOut, nil
 }
 
