@@ -136,6 +136,9 @@ func (s *sitting) applyPolicy(ctx context.Context, source *policySource) error {
 	if err := source.refusal(p); err != nil {
 		return err
 	}
+	if err := s.checkEarlierPolicies(p); err != nil {
+		return err
+	}
 	if len(p.change.Networks) == 0 {
 		return s.confirmPolicy(ctx, saved, p)
 	}
@@ -143,6 +146,26 @@ func (s *sitting) applyPolicy(ctx context.Context, source *policySource) error {
 		return err
 	}
 	return s.propose(ctx, signer.Proposal{Change: p.change})
+}
+
+// checkEarlierPolicies refuses a file while the change of an earlier one waits, which would bring back a rule that this one has dropped.
+func (s *sitting) checkEarlierPolicies(p *policyPlan) error {
+	wanted, _ := s.view.Saved().Apply(p.change)
+	for _, item := range s.view.Beside() {
+		earlier := wanted.Forward(new(item.Change()))
+		if !earlier.FromPolicy || item.Approved { // which checkOtherRules refuses
+			continue
+		}
+		for _, edit := range earlier.Networks {
+			network, _ := wanted.Network(edit.Name)
+			dropped := func(rule roster.Rule) bool { return !slices.ContainsFunc(network.Rules, rule.Equal) }
+			if slices.ContainsFunc(edit.Allow, dropped) || edit.Open && !network.Open() {
+				return withNext(fmt.Errorf("%s waits, from another policy file, and would allow more in %s than this one does", item.ID, edit.Name),
+					"have the admins run 'qmesh reject %s', or let it land first", item.ID)
+			}
+		}
+	}
+	return nil
 }
 
 // confirmPolicy succeeds only if the roster that equals the file is the mesh's, and this admin has set nothing going that would change it.
