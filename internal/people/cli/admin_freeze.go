@@ -18,6 +18,7 @@ import (
 
 func (a *app) thawCommand() *cobra.Command {
 	var pardon []string
+	var force bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "thaw [ADMIN...]",
 		Short: "Propose ending a freeze by retiring whoever signed twice",
@@ -27,9 +28,11 @@ for the others to approve. With no names it retires every convicted admin whom
 		Example: "  qmesh thaw admin5 --key admin1.key",
 		Args:    operands("[ADMIN...]"),
 	}, func(ctx context.Context, s *sitting, names []string) error {
+		s.force = force
 		return s.thaw(ctx, names, pardon, len(names) == 0)
 	})
 	cmd.Flags().StringSliceVar(&pardon, "pardon", nil, "keep the convicted admin with this `NAME`; repeatable")
+	cmd.Flags().BoolVar(&force, "force", false, "let the retirement close a former quorum even if a site is cut off")
 	return cmd
 }
 
@@ -87,9 +90,13 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 		}
 	}
 	if len(retiring) > 0 {
-		item, err := s.view.Prepare(signer.Proposal{Change: signer.Retiring(auth, retiring)})
-		if err != nil {
+		p := signer.Proposal{Change: signer.Retiring(auth, retiring)}
+		if _, err := s.view.Prepare(p); err != nil {
 			return withNext(err, "pardon them, and replace them afterwards")
+		}
+		item, err := s.check(ctx, p)
+		if err != nil {
+			return err
 		}
 		d.approve = append(d.approve, item)
 	}
