@@ -290,7 +290,9 @@ func judge(r, result *roster.Roster, pair []roster.Change) (undone, lost string)
 	for i, c := range pair {
 		alone := facts(inTurn(r, c))
 		for _, fact := range lent(r, c, pair[1-i]) {
-			alone[fact] = true
+			if alone[fact] = true; !both[fact] {
+				undone = "the handing on of " + fact
+			}
 		}
 		// A first rule closes an open network without taking its traffic from another first rule.
 		first := len(c.Networks) > 0 && !c.Networks[0].Only && shown(r, c.Networks[0].Name) == "open"
