@@ -38,9 +38,11 @@ type flow struct {
 	// certain is set if this gate, or one before a restart, saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
 	closed            [2]bool // by the opener, and by the other end
-	// session is set for a UDP flow that is noted. retell is when the partner is next told of it.
+	// session is set for a UDP flow that is noted. retell is when it is next noted.
 	session bool
 	retell  time.Duration
+	// carried is when it last had a packet of its own, at the earliest. A session that is known from a note may stay on file for longer than it admits replies.
+	carried time.Duration
 	// undated is set while a TCP connection waits for the date, without which its rule cannot be judged.
 	undated bool
 	// served is set once the other end has answered with anything but a reset.
@@ -63,6 +65,10 @@ type flow struct {
 }
 
 var both = [2]bool{true, true}
+
+func (f *flow) admitsReplies(now time.Duration) bool {
+	return f.allowed && now < f.carried+otherIdle
+}
 
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.answered, f.served = f.answered || reply, f.served || reply && h.role != resetting
@@ -119,7 +125,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	}
 	if h.role != opening {
 		p.followLead(h, from, to)
-		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || h.proto == TCP) {
+		if f := p.flow(h.reverse(), to, from); f != nil && (f.admitsReplies(now) || h.proto == TCP) {
 			return p.carry(f, h, true)
 		} else if f != nil && !p.callsBack(h, from, to) {
 			// It may be a reply on a flow that has ended, so it opens none, or the forbidden packets would pass as replies to it.
@@ -141,7 +147,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	f := &flow{
 		layout: p.generation, opener: holder(from), other: holder(to), alias: h.alias,
 		allowed: true, timed: p.timed, certain: h.role == opening && h.proto == TCP,
-		session: h.proto == UDP && h.dport != dnsPort, retell: now + retellAfter,
+		session: h.proto == UDP && h.dport != dnsPort, retell: now + retellAfter, carried: now,
 	}
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
@@ -192,9 +198,10 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	if reply {
 		key = key.reverse()
 	}
+	f.carried = p.now.Boot
 	if f.session && p.now.Boot >= f.retell {
 		f.retell = p.now.Boot + retellAfter
-		p.gate.table.mirror.note(f.opening(key, p.now.Boot))
+		p.gate.table.note(f.opening(key, p.now.Boot))
 	}
 	was, stage := f.closed, f.stage()
 	if f.touch(h, reply, p.now.Boot); !f.allowed {

@@ -36,7 +36,7 @@ const (
 const (
 	// dnsPort's sessions are not noted, since each is one question and its answer.
 	dnsPort = 53
-	// retellAfter keeps a partner, which sees none of its datagrams, from forgetting a UDP session.
+	// retellAfter shows a partner and the next gate, which see none of its datagrams, that a UDP session goes on.
 	retellAfter = otherIdle / 3
 )
 
@@ -63,6 +63,9 @@ func (t tuple) encode() (key [12]byte) {
 	return key
 }
 
+// Talking reports whether the note is of a live UDP session. Whoever keeps such a note must add the time that passes to Silent.
+func (o Opening) Talking() bool { return o.Stage == talking }
+
 func (o Opening) tuple() tuple {
 	key := tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
 	if o.Stage >= talking {
@@ -74,7 +77,9 @@ func (o Opening) tuple() tuple {
 // opening returns a note that is to be saved.
 func (f *flow) opening(key tuple, now time.Duration) Opening {
 	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Stage: f.stage()}
-	if f.open() {
+	if f.session {
+		o.Silent = uint32(min(max(now-f.carried, 0), otherIdle) / time.Second)
+	} else if f.open() {
 		o.Silent = uint32(max(tcpIdle-(f.expires-now), 0) / time.Second)
 	}
 	f.notedSilent = o.Silent > 0
@@ -134,7 +139,7 @@ func (o Opening) flow(now time.Duration) *flow {
 		f.answered, f.closed = true, both
 	case unanswered:
 	case talking:
-		return &flow{opener: f.opener, other: f.other, alias: f.alias, expires: f.expires, session: true}
+		return &flow{opener: f.opener, other: f.other, alias: f.alias, expires: f.expires, session: true, carried: now - time.Duration(o.Silent)*time.Second}
 	default:
 		return &flow{opener: f.opener} // it has expired
 	}

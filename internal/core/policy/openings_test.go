@@ -53,3 +53,27 @@ func TestARestartReopensNoUDPSessionThatFellSilent(t *testing.T) {
 	s.restartFromDiary()
 	s.want(ErrNoRule, "", down)
 }
+
+func TestASessionThatTimedOutWithNoGateAdmitsRepliesOnlyOnceItsOpenerSends(t *testing.T) {
+	s, up, down := session(t, "any -> device:archive udp/5000")
+	notes, _ := s.gate.Notes(false, s.now.Boot)
+	notes[0].Silent += 200
+	for range 2 {
+		s.gate = NewGate()
+		s.gate.Resume(notes, false, s.now.Boot, func() {})
+		s.want(ErrNoRule, "", down)
+		s.want(ErrNoRule, "", down)
+		notes, _ = s.gate.Notes(true, s.now.Boot)
+	}
+	s.want("", "laptop", up)
+	s.want("", "", down)
+}
+
+func TestAStreamOfRepliesKeepsItsNoteFresh(t *testing.T) {
+	s, _, down := session(t, "any -> device:archive udp/5000")
+	s.gate.Notes(false, s.now.Boot)
+	s.now.Boot += retellAfter
+	s.want("", "", down)
+	s.restartFromDiary()
+	s.want("", "", down)
+}

@@ -67,7 +67,8 @@ func Open(ctx context.Context, cfg Config) (flush func()) {
 	if file.room = max(spareOpenings-len(records), 0); !intact || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		file.room = -1
 	}
-	cfg.Gate.Resume(records, cfg.Userspace, cfg.Clock.Now().Boot, func() { wait.Signal(changed) })
+	dates := newCalendar(cfg.Clock.Machine())
+	cfg.Gate.Resume(dates.convert(records, cfg.Clock.Now()), cfg.Userspace, cfg.Clock.Now().Boot, func() { wait.Signal(changed) })
 	go func() {
 		defer close(done)
 		for stopped := false; !stopped; {
@@ -76,7 +77,9 @@ func Open(ctx context.Context, cfg Config) (flush func()) {
 			case <-ctx.Done():
 				stopped = true
 			}
-			if err := file.save(cfg.Gate.Notes(file.room < 0, cfg.Clock.Now().Boot)); err != nil {
+			now := cfg.Clock.Now()
+			notes, whole := cfg.Gate.Notes(file.room < 0, now.Boot)
+			if err := file.save(dates.convert(notes, now), whole); err != nil {
 				cfg.Warn("connections", []string{fmt.Sprintf("a restart would reset some connections, since who opened them cannot be saved: %v", err)})
 				_ = wait.For(ctx, retryAfter) // the loop sees its end
 				wait.Signal(changed)
