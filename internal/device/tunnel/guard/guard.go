@@ -192,6 +192,7 @@ func (g *Guards) update() (pause time.Duration) {
 	if g.closed { // a sign-in came too late
 		return longestPause
 	}
+	wasAstray := g.cfg.Astray() // a pair may end, or begin, just as the layout is read
 	layout := g.cfg.Layout()
 	if layout != g.layout.Load() {
 		if layout.Since().Position >= g.standing.Position {
@@ -213,7 +214,7 @@ func (g *Guards) update() (pause time.Duration) {
 		Port: g.cfg.Port(), ProofPort: onlink.Port, Settings: settings, TrustsNamedLinks: !onLinux,
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
-	s.Astray = g.cfg.Astray()
+	s.Astray = wasAstray || g.cfg.Astray()
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	if hasFilter { // routes alone would open every port of the name server
 		s.Familiar = familiar(s.Learned, g.local)

@@ -79,9 +79,28 @@ func (a *arming) verdict() (where whereabouts, proved bool) {
 	return away, false
 }
 
-func (a *arming) astray() bool {
-	where, _ := a.verdict()
-	return where == away
+func (a *arming) astray(m members) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch a.where {
+	case unpaired, lone:
+		return a.where.among(m) == away
+	case home:
+		return !a.recognised
+	default:
+		return true
+	}
+}
+
+// among returns where a machine is once it has taken its seat, if it has one.
+func (w whereabouts) among(m members) whereabouts {
+	switch {
+	case m.self == nil, w != unpaired && w != lone:
+		return w
+	case m.founder, w == lone && m.self == m.gateway:
+		return home
+	}
+	return away
 }
 
 // leave is for a member that shares no address. promoted says that it has subnets of its own, and was once a standby.
@@ -152,12 +171,7 @@ func (a *arming) recognise(found lan, now time.Duration) bool {
 func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch {
-	case a.where == unpaired && m.founder, a.where == lone && m.self == m.gateway:
-		a.move(home)
-	case a.where == unpaired, a.where == lone:
-		a.move(away)
-	}
+	a.move(a.where.among(m))
 	if woke || !slices.EqualFunc(a.links, found.links, func(l link, present Assigned) bool { return l.Assigned == present }) {
 		a.doubt(found.links, woke, now)
 	}

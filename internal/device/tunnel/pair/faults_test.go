@@ -385,3 +385,12 @@ func TestALeaderDoesNotYieldToAPartnerWithMoreLANsAndNoUplink(t *testing.T) {
 	w.run(time.Minute)
 	w.leads(w.first, 1)
 }
+
+func TestANewStandbyIsAstrayBeforeItsSeatHasLookedAtTheLog(t *testing.T) {
+	w := unproved(t)
+	for _, n := range w.nodes() {
+		if astray := NewSeat(n.seat.cfg).Astray(); astray != (n == w.spare) {
+			t.Errorf("%s is astray: %t", n.view.Roster.Label(n.view.Self), astray)
+		}
+	}
+}

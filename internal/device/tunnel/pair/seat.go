@@ -127,7 +127,11 @@ func (s *Seat) publishAstray() bool {
 }
 
 // Astray reports whether this device may be on another LAN than its pair's, so that it must not treat any link as its subnets'.
-func (s *Seat) Astray() bool { return s.arming.astray() }
+// It reads the log itself, since the guards may follow a new pair before Run does.
+func (s *Seat) Astray() bool {
+	m, _ := s.findMembers()
+	return s.arming.astray(m)
+}
 
 // Vouches reports whether this device may prove its LAN to others, who keep a proof for good. What it has saved is not enough
 // for that while a partner that leads could yet show it to have been moved.
