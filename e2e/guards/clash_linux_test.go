@@ -46,6 +46,8 @@ func TestAClashingHomeKeepsItsRouterAndResolverAndNoMore(t *testing.T) {
 	routedBox(t, m.Gateway, "box")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	sendFrom(laptop.Host, 0, "192.168.1.50:104")
+	awaitFenced(laptop, "192.168.1.50")
 	h := newHome(t, m)
 	clear := rig.Counter(h.printer, "prerouting", "ip daddr 192.168.1.9")
 	h.goHome(laptop)
@@ -62,6 +64,9 @@ func TestAClashingHomeKeepsItsRouterAndResolverAndNoMore(t *testing.T) {
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
 	laptop.Await("the clash", rig.Warns("has not proved itself"))
 	awaitGreeter(t, laptop.Host, "192.168.1.1:104", aRefusal) // by the clinic's gateway
+	greet(t, laptop.Host, ":104")
+	awaitGreeter(t, laptop.Host, "127.0.0.1:104", "laptop")
+	awaitGreeter(t, laptop.Host, "192.168.1.50:104", aRefusal) // which is the laptop's own address too
 
 	laptop.Daemon.Stop(os.Kill)
 	uplinkWorks()

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"reflect"
 	"runtime"
@@ -68,6 +69,8 @@ type Config struct {
 	Layout        func() *policy.Layout
 	// Astray is pair.Seat's.
 	Astray func() bool
+	// Called is policy.Gate's.
+	Called func(earlier []netip.Addr) []netip.Addr
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -215,6 +218,7 @@ func (g *Guards) update() (pause time.Duration) {
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
 	s.Astray = wasAstray || g.cfg.Astray()
+	s.Called = g.cfg.Called(s.Called)
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	if hasFilter { // routes alone would open every port of the name server
 		s.Familiar = familiar(s.Learned, g.local)
@@ -247,6 +251,10 @@ func (g *Guards) Obstacles(host netip.Addr) (texts, suspected []string) {
 		if !o.Hosts.IsValid() || o.Hosts.Contains(host) && !slices.ContainsFunc(o.Except, netplan.Single(host).Overlaps) {
 			texts = append(texts, o.Text)
 		}
+	}
+	if onLinux && slices.Contains(g.inForce.Load().Borrowed, host) {
+		texts = append(texts, fmt.Sprintf("the local network has given %s to this machine itself: call the clinic's machine by its name or its unique address. "+
+			"If this machine has taken its place, run 'qmesh local subnet %[1]s/32 LINK'", host))
 	}
 	layout := g.cfg.Layout()
 	end, _, ok := layout.Locate(host)

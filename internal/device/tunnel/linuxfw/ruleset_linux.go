@@ -241,9 +241,9 @@ func (r ruleset) mayLeave() []phrase {
 	elsewhere, answer := to.notLoopback(), r.answer()
 	rules := append(r.throughTunnel(to),
 		rule(to.loopback(), to.host(r.Address), accept), // with no address, whatever stays on this machine
-		rule(to.loopback(), to.notIn(rangesSet), accept),
 		rule(to.loopback(), tcpFlags(rst, rst), accept),
 		rule(to.loopback(), unreachable, accept))
+	rules = append(append(rules, r.toBorrowed()...), rule(to.loopback(), to.notIn(rangesSet), accept))
 	if r.watched() { // the daemon's own port is open anyway
 		rules = append(rules, rule(fromDaemon, from.port(r.Port), accept), rule(fromDaemon, to.in(fencedSet), to.datagram(), renew(dialledSet)))
 	}
@@ -267,6 +267,17 @@ func (r ruleset) mayLeave() []phrase {
 	for _, local := range r.Proved { // a former gateway still tracks the LAN's answers, which are not its own
 		out := to.linkAt(local.Link.Index)
 		rules = append(rules, rule(from.linkAt(local.Link.Index), out, back), rule(out, answer, setMark(passMark), accept))
+	}
+	return rules
+}
+
+// toBorrowed keeps this machine's programs from taking it for a routed machine with its address.
+func (r ruleset) toBorrowed() (rules []phrase) {
+	if !r.live {
+		return nil
+	}
+	for _, own := range r.Borrowed {
+		rules = append(rules, only(rule(to.loopback(), to.host(own)), []phrase{rule(fromDaemon, accept), back})...)
 	}
 	return rules
 }

@@ -42,6 +42,8 @@ type Learned struct {
 	Places []Proof `json:"places,omitempty"`
 	// Astray is true while this member of a pair may be on another LAN with its subnets' numbers.
 	Astray bool `json:"astray,omitempty"`
+	// Called are the routed machines that this one has lately called through the tunnel by their plain addresses.
+	Called []netip.Addr `json:"called,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

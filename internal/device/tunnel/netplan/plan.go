@@ -58,6 +58,9 @@ type Plan struct {
 	Live            []Opening
 	Port, ProofPort uint16
 	Proved          []Network
+	// Borrowed are this machine's own addresses that mean a machine in a routed subnet. No route can lead them
+	// into the tunnel, so a process refuses them, or this machine would answer in that one's place.
+	Borrowed []netip.Addr
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
@@ -148,6 +151,9 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.meet(n, fenced)
 	for _, local := range p.Neighbours {
 		p.judge(local.Network, f, s)
+		if p.borrows(local, f, s) && !slices.Contains(n.NameServers, local.Own) {
+			p.Borrowed = append(p.Borrowed, local.Own)
+		}
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Onward = n.onward(p.Proved)
@@ -269,6 +275,22 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 				"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 		}
 	}
+}
+
+// borrows reports whether an uplink has given this machine an address that it has called through the tunnel, with no sign that it has
+// taken that machine's place. A server must go on calling itself where its gateway is dead, or is on another LAN and proves nothing.
+func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
+	holds := func(n Network) bool { return n.Prefix.Contains(local.Own) }
+	named := func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name }
+	switch {
+	case !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
+		return false
+	case slices.ContainsFunc(p.Proved, holds), slices.ContainsFunc(s.Settings.Subnets, named):
+		return false
+	case slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Own == local.Own }):
+		return false
+	}
+	return slices.ContainsFunc(f.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(local.Own) })
 }
 
 // ClearsCallers reports whether a new proof has shown that whoever can call this machine from a fenced address is the clinic's.

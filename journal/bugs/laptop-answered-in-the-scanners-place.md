@@ -1,0 +1,10 @@
+# A laptop answered in the scanner's place
+
+- **Found by** an independent tester (a model) of the data path.
+- **How it showed.** A home gave a laptop the address of its clinic's scanner. The laptop's connections for the scanner reached its own viewer, and `why` knew nothing of it.
+- **Cause.** The kernel delivers a packet for a local address before it reads any route, and the guards let all that stays on the machine pass.
+- **Fix.** The fence keeps the last 64 routed machines that the device has called through the tunnel. If a LAN gives it one of those addresses, the guards refuse that, and `why` says so. They spare a machine that has been proved to have the address at the clinic, or is its own name server.
+- **Failed attempt.** Refusing every unproved own address in a routed subnet failed the test of random hosts, and rightly. A server on a LAN that its gateway reaches through a router is never proved, and could not have called itself.
+- **Cost.** At such a home, programs cannot call the laptop by its LAN address. The fence is saved again for each new machine that is called.
+- **What is left.** Windows, a machine with neither daemon nor watch, and an address that was never called.
+- **Test.** `TestAMachineBorrowsOnlyAnAddressThatItHasCalledAndNotTakenOver` in `internal/device/tunnel/netplan`, and `TestAClashingHomeKeepsItsRouterAndResolverAndNoMore` in `e2e/guards`.
