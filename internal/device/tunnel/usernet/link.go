@@ -13,6 +13,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
+	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/offload"
 )
 
@@ -169,9 +170,7 @@ func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
 	}
 	h, l := header.IPv4(bufs[0][offset:]), b.own
 	if netip.AddrFrom4(h.DestinationAddress().As4()) != b.self {
-		// gVisor would answer an echo in the host's name, whether or not the host is there.
-		if h.TransportProtocol() == header.ICMPv4ProtocolNumber {
-			s.cfg.Echo(h)
+		if body, ok := ippacket.Payload(h, uint8(header.ICMPv4ProtocolNumber), 1); ok && header.ICMPv4(body).Type() != header.ICMPv4Echo {
 			return 1, nil
 		}
 		if b, err = s.ready(true); err != nil {

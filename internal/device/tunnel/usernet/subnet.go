@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -36,7 +37,16 @@ func (s *Stack) newSubnetLayer() *layer {
 		default:
 		}
 	}).HandlePacket)
+	l.SetTransportProtocolHandler(header.ICMPv4ProtocolNumber, s.relayEcho)
 	return l
+}
+
+// relayEcho gets a request once gVisor has put it together. gVisor answers none in a host's name.
+func (s *Stack) relayEcho(_ stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+	if request := header.IPv4(slices.Concat(packet.AsSlices()...)); header.ICMPv4(request.Payload()).Type() == header.ICMPv4Echo {
+		s.cfg.Echo(request)
+	}
+	return true
 }
 
 func target(id stack.TransportEndpointID) netip.AddrPort {

@@ -16,6 +16,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 )
@@ -41,8 +42,8 @@ type Config struct {
 	// Relay is given each flow to another address, on a goroutine of its own. It
 	// calls accept if it can carry the flow, and returns when the flow has ended.
 	Relay func(proto string, target netip.AddrPort, accept func() (net.Conn, error))
-	// Echo is lent each ICMP packet for another address. It must not block.
-	Echo func(packet []byte)
+	// Echo is given each echo request for another address, in one piece. It must not block.
+	Echo func(request header.IPv4)
 
 	// clock runs gVisor's timers. Nil is real time.
 	clock tcpip.Clock
@@ -94,7 +95,7 @@ func must(err tcpip.Error) {
 func (s *Stack) newLayer() *layer {
 	l := &layer{link: s.newLink(), Stack: stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
-		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
 		Clock:              s.cfg.clock,
 	})}
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))

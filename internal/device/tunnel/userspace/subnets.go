@@ -10,7 +10,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/proxy"
 	"qmesh/internal/device/tunnel/session"
@@ -35,17 +34,12 @@ func (s *Stack) relayToSubnet(proto string, target netip.AddrPort, accept func()
 }
 
 // relayEcho repeats an echo request to a machine behind this device, and answers in its name only if it answers.
-func (s *Stack) relayEcho(packet []byte) {
-	body, ok := ippacket.Payload(packet, policy.ICMP, header.ICMPv4MinimumSize)
-	if !ok || header.ICMPv4(body).Type() != header.ICMPv4Echo || header.IPv4(packet).More() {
-		return
-	}
+func (s *Stack) relayEcho(request header.IPv4) {
 	if s.relayedEchoes.Add(1) > maxRelayedEchoes {
 		s.relayedEchoes.Add(-1)
 		s.cfg.Dropped(session.ErrQueueFull, 1)
 		return
 	}
-	request := header.IPv4(bytes.Clone(packet))
 	go func() {
 		defer s.relayedEchoes.Add(-1)
 		if s.echoes(ippacket.Addr(request.DestinationAddress()), request.Payload()) {
@@ -87,5 +81,9 @@ func (s *Stack) answerEcho(request header.IPv4) {
 	reply.SetType(header.ICMPv4EchoReply)
 	reply.SetChecksum(0)
 	reply.SetChecksum(^checksum.Checksum(reply, 0))
-	_ = s.cfg.Inject(buf[ippacket.Headroom:]) // the asker may have been cut off meanwhile
+	whole := header.IPv4(buf[ippacket.Headroom:])
+	whole.SetID(request.ID())
+	for _, fragment := range ippacket.Fragments(whole, s.cfg.MTU) {
+		_ = s.cfg.Inject(fragment) // the asker may have been cut off meanwhile
+	}
 }
