@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"syscall"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/proxy"
 )
@@ -27,7 +28,7 @@ func (s *Stack) Dial(ctx context.Context, proto, address string) (net.Conn, erro
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		pass := s.cfg.Pass()
 		if refusal := pass.Opens(s.cfg.Self(), target, policy.Service{Proto: policy.TCP, Port: port}); refusal != "" {
-			return nil, fmt.Errorf("dial %.80q: %w: %w; see 'qmesh why'", address, proxy.ErrForbidden, refusal)
+			return nil, fmt.Errorf("dial %.80q: %w", address, forbidden(refusal))
 		}
 		if s.cfg.DeclinedBy(target) {
 			return nil, fmt.Errorf("dial %.80q: %w: the other end has no lease: %w", address, syscall.ECONNREFUSED, policy.ErrLapsed)
@@ -36,11 +37,15 @@ func (s *Stack) Dial(ctx context.Context, proto, address string) (net.Conn, erro
 	return c, err
 }
 
+func forbidden(refusal wire.Refusal) error {
+	return fmt.Errorf("%w: %w; see 'qmesh why'", proxy.ErrForbidden, refusal)
+}
+
 func (s *Stack) resolve(host string) (netip.Addr, error) {
 	v := s.cfg.View()
 	self, ok := v.Member(v.Self)
 	if !ok {
-		return netip.Addr{}, policy.ErrNotAdmitted
+		return netip.Addr{}, forbidden(policy.ErrNotAdmitted)
 	}
 	target, _ := netip.ParseAddr(host)
 	if routed, ok := policy.FindHost(v.Roster, host); ok {
@@ -54,10 +59,10 @@ func (s *Stack) resolve(host string) (netip.Addr, error) {
 	case why != "":
 		s.cfg.Dropped(policy.ErrAmbiguous, 1)
 		return target, fmt.Errorf("%w: %s", proxy.ErrForbidden, why)
-	case !ok && pass.Holder(target) == policy.ErrNoRule:
-		return target, fmt.Errorf("%w: %w; see 'qmesh why'", proxy.ErrForbidden, policy.ErrNoRule)
-	case !ok || v.IsBarred(end.Member.Key):
+	case !ok && pass.Holder(target) == policy.ErrNotMember:
 		return target, policy.ErrNotMember
+	case !ok || v.IsBarred(end.Member.Key):
+		return target, forbidden(pass.Holder(target))
 	case end.Member == self:
 		return target, errors.New("that is this device, or a subnet behind it")
 	}

@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/proxy"
 	. "qmesh/internal/device/tunnel/tunneltest"
 	"qmesh/internal/device/tunnel/userspace"
 )
@@ -67,7 +68,7 @@ func TestWaysInAndOut(t *testing.T) {
 	laptop := w.UpUserspace("laptop", tunnel.Config{Socks5: proxyAddr, Forwards: []userspace.Forward{
 		Must(userspace.ParseForward("tcp/" + local + "=archive:80")), Must(userspace.ParseForward("udp/" + local + "=archive.clinic:7")),
 	}})
-	proxy := Must(socks.SOCKS5("tcp", proxyAddr, nil, nil))
+	client := Must(socks.SOCKS5("tcp", proxyAddr, nil, nil))
 
 	stream := Must(net.Dial("tcp", local))
 	defer stream.Close()
@@ -77,15 +78,15 @@ func TestWaysInAndOut(t *testing.T) {
 	}{
 		"tcp":              {stream, 2 << 20},
 		"fragmented udp":   {Must(net.Dial("udp", local)), 20_000},
-		"socks by name":    {Must(proxy.Dial("tcp", "Archive.clinic.qmesh.internal:80")), 1000},
-		"socks by address": {Must(proxy.Dial("tcp", archive.Member.Addr.String()+":80")), 1000},
+		"socks by name":    {Must(client.Dial("tcp", "Archive.clinic.qmesh.internal:80")), 1000},
+		"socks by address": {Must(client.Dial("tcp", archive.Member.Addr.String()+":80")), 1000},
 	} {
 		if err := Exchange(way.Conn, way.size); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 	for _, target := range []string{streams.Addr().String(), "archive:81", "archive.other:80", "laptop:80"} {
-		if _, err := proxy.Dial("tcp", target); err == nil {
+		if _, err := client.Dial("tcp", target); err == nil {
 			t.Errorf("SOCKS reached %s", target)
 		}
 	}
@@ -172,4 +173,22 @@ func TestBadOptions(t *testing.T) {
 			t.Errorf("opened with %+v", cfg)
 		}
 	}
+}
+
+func TestADialToOrFromARemovedDeviceIsForbidden(t *testing.T) {
+	w := NewWorld(t, "laptop", "archive")
+	laptop, archive := w.UpUserspace("laptop", tunnel.Config{}), w.UpUserspace("archive", tunnel.Config{})
+	check := func(from *tunnel.Tunnel, host string, want bool) {
+		t.Helper()
+		if _, err := from.Dial(t.Context(), "tcp", host+":80"); err == nil || errors.Is(err, proxy.ErrForbidden) != want {
+			t.Errorf("got %v", err)
+		}
+	}
+	check(laptop.Tunnel, "nobody", false)
+	check(laptop.Tunnel, "192.0.2.1", false)
+	laptop.Publish(Bar(archive))
+	check(laptop.Tunnel, "archive", true)
+	w.Change(roster.Change{Remove: []wire.Key{archive.Member.Key}}, laptop, archive)
+	check(laptop.Tunnel, archive.Member.Addr.String(), true)
+	check(archive.Tunnel, "laptop", true)
 }
