@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/network/timing"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	maxProxyNames = 1 << 14
 	// proxyLookup bounds the wait for a name that the proxy can look up instead.
 	proxyLookup = 4 * time.Second
+	// proxyHeadStart is how long the proxy alone is dialled.
+	proxyHeadStart = timing.Dial / 2
 )
 
 // standIns is a reserved range. Its addresses stand for names that only the proxy can resolve, and never leave this machine.
@@ -121,7 +124,7 @@ func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc)
 	case proxy == nil:
 		return dial(ctx, addr.String())
 	}
-	conn, err := dialThrough(ctx, proxy, target, dial)
+	conn, err := dialThrough(ctx, proxy, target, addr, dial)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		p.warnings.Do(func() {
 			p.logger.Warn("cannot connect through HTTPS_PROXY", "proxy", proxy.Host, "to", target, "cause", err)
@@ -130,10 +133,51 @@ func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc)
 	return conn, err
 }
 
-func dialThrough(ctx context.Context, proxy *url.URL, target string, dial dialFunc) (net.Conn, error) {
-	conn, err := dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
-	if err != nil {
-		return nil, err
+// A firstHop is the end of a dial to the proxy, or of a direct one.
+type firstHop struct {
+	conn   net.Conn
+	direct bool
+	err    error
+}
+
+// reach connects to the proxy. A laptop may have left that behind, so it also dials the peer if the proxy fails or is silent.
+func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc) firstHop {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience, giveUp := context.WithTimeout(ctx, proxyHeadStart)
+	defer giveUp()
+	var direct net.Conn
+	var dialling sync.WaitGroup
+	dialling.Go(func() {
+		<-patience.Done()
+		if ctx.Err() != nil || standIns.Contains(peer.Addr()) {
+			return
+		}
+		if conn, err := dial(ctx, peer.String()); err == nil {
+			direct = conn
+			cancel()
+		}
+	})
+	conn, err := dial(ctx, proxy)
+	if err == nil {
+		cancel()
+	}
+	giveUp()
+	dialling.Wait()
+	if direct == nil {
+		return firstHop{conn: conn, err: err}
+	}
+	if err == nil {
+		conn.Close()
+	}
+	return firstHop{conn: direct, direct: true}
+}
+
+func dialThrough(ctx context.Context, proxy *url.URL, target string, addr netip.AddrPort, dial dialFunc) (net.Conn, error) {
+	first := reach(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")), addr, dial)
+	conn, err := first.conn, first.err
+	if err != nil || first.direct {
+		return conn, err
 	}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	err = requestTunnel(conn, target, proxy.User)

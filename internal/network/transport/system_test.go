@@ -110,10 +110,10 @@ func TestProxySettings(t *testing.T) {
 			return []netip.Addr{netip.MustParseAddr(addr)}, nil
 		})
 	}
-	for addr, want := range map[string]string{"10.1.1.1:443": "10.1.1.1:443", "192.0.2.1:443": "192.0.2.1:443", "192.0.2.2:443": "proxy.example:80"} {
+	for addr, want := range map[string]string{"10.1.1.1:443": "10.1.1.1:443", "192.0.2.1:443": "192.0.2.1:443", "192.0.2.2:443": "proxy.example:80 192.0.2.2:443"} {
 		var got string
 		_, _ = p.dial(t.Context(), netip.MustParseAddrPort(addr), func(_ context.Context, address string) (net.Conn, error) {
-			got = address
+			got = strings.TrimSpace(got + " " + address)
 			return nil, io.EOF
 		})
 		if got != want {
