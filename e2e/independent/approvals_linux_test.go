@@ -193,7 +193,7 @@ func (w *world) upgrade(devices ...*device) {
 func TestAHalfUpgradedMeshSwitches(t *testing.T) {
 	w := newFeatureWorld(t)
 	sites := w.clinics(5, easyNAT, hardNAT)
-	previous := builds.Previous.Build(t, "qmesh")
+	previous := builds.Fourth.Build(t, "qmesh")
 	for _, d := range w.devices {
 		d.release = previous
 	}

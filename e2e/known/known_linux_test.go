@@ -52,7 +52,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	}
 	netnstest.Need(t, "python3", "nft", "keepalived")
 	releases, env := map[builds.Release]string{}, append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1")
-	for _, r := range append(slices.Clip(builds.Releases), builds.Fifth) {
+	for _, r := range builds.Releases {
 		releases[r] = r.Build(t, "qmesh")
 		env = append(env, "QMESH_"+strings.ToUpper(r.Commit)+"="+releases[r])
 	}

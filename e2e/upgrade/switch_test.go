@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"qmesh/e2e/rig"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/builds"
@@ -22,7 +21,11 @@ import (
 
 // One site is dark from before the upgrade until after the switch, and comes back on the previous release.
 func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
-	l := labtest.StartOn(t, builds.Previous, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 5, devices: 3}],
+	atEachSwitch(t, switchWithASiteDark)
+}
+
+func switchWithASiteDark(t *testing.T, release builds.Release) {
+	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 5, devices: 3}],
 		traffic: [{kind: probes, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"]}]}`)
 	const desk, darkDesk, stolen, patience = "clinic1-1", "clinic5-1", "clinic1-2", time.Minute
 	dark, lit := l.Select("clinic5"), l.Select("all", "!clinic5")
@@ -50,7 +53,7 @@ func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
 	passed := l.Sign("admin4", desk, "edit", desk, "--tag", "passed")
 
 	upgrade(lit...)
-	id := proposeTheSwitch(l, desk)
+	id := proposeTheSwitch(l, desk, release.Format+1)
 	l.Sign("admin3", desk, "approve", ahead, id)
 	for _, admin := range []string{"admin2", "admin1", "admin2", "admin3"} { // the last three leave the undecided change for later
 		l.Sign(admin, desk, "approve", id)
@@ -87,12 +90,16 @@ func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
 
 // A desk or a tool may be the last thing to be upgraded, and a theft does not wait for that.
 func TestThePreviousToolRemovesADeviceWhileTheSwitchWaits(t *testing.T) {
-	l := labtest.StartOn(t, builds.Previous, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 4, devices: 2}]}`)
+	atEachSwitch(t, removeWhileTheSwitchWaits)
+}
+
+func removeWhileTheSwitchWaits(t *testing.T, release builds.Release) {
+	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 4, devices: 2}]}`)
 	const desk, lateDesk, stolen, patience = "clinic1-1", "clinic2-1", "clinic3-1", time.Minute
 	l.Install("", "all")
 	l.Fault(scenario.Restart, "all")
-	l.Install(builds.Previous.Build(t, "qmesh-lab"), lateDesk) // its daemon keeps running this release
-	id := proposeTheSwitch(l, desk)
+	l.Install(release.Build(t, "qmesh-lab"), lateDesk) // its daemon keeps running this release
+	id := proposeTheSwitch(l, desk, release.Format+1)
 
 	l.Fault(scenario.Steal, stolen)
 	removal := l.Sign("admin1", desk, "remove", stolen)
@@ -109,10 +116,17 @@ func TestThePreviousToolRemovesADeviceWhileTheSwitchWaits(t *testing.T) {
 	l.Finish(check.OneChain, check.NeverLost, check.CutOff, check.MembersOnly)
 }
 
-func proposeTheSwitch(l *labtest.Lab, desk string) (id string) {
+// atEachSwitch runs a test with the last release before each of the later formats.
+func atEachSwitch(t *testing.T, test func(*testing.T, builds.Release)) {
+	for _, release := range []builds.Release{builds.Fourth, builds.Fifth} {
+		t.Run(release.Commit, func(t *testing.T) { test(t, release) })
+	}
+}
+
+func proposeTheSwitch(l *labtest.Lab, desk string, format uint64) (id string) {
 	var proposal lab.Result
 	l.Wait("the vouchers say that they read the new format", time.Minute, func() bool {
-		proposal = l.TrySign("admin1", desk, "set", "format", fmt.Sprint(chain.ApprovalFormat))
+		proposal = l.TrySign("admin1", desk, "set", "format", fmt.Sprint(format))
 		return proposal.Exit == 0
 	})
 	return strings.TrimSpace(proposal.Stdout)

@@ -251,6 +251,9 @@ func (l *Ledger) Export(history bool) Bundle {
 	if l.certifies() { // certificates come last, and a file may be cut short
 		b.Orders = l.Orders()
 	}
+	if l.orderDepth(1) > near { // its reader may be unable to read the checkpoint
+		b.Orders = append(slices.Clip(b.Orders), l.LoggedOrders(1)...)
+	}
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}

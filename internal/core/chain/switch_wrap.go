@@ -5,46 +5,69 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
-// A tool that reads only format 3 refuses a whole snapshot for one entry or signature of format 4, and could then not sign a removal.
+// A tool refuses a whole snapshot for one entry or signature of a format that it cannot read, and could then not sign a removal.
 // So while the switch waits, those travel as tallies do. That tool sees what a daemon of its own release would show it.
 
-var switchSet = wire.Digest("switch/1", 0)
-
-func holdsSwitch(c Certificate) bool { return c.Ballot.Set == switchSet }
+// switchSet marks what is hidden of one format. A release knows only the marks of the formats that it reads.
+func switchSet(format uint64) wire.Hash { return wire.Digest("switch/1", format-CertificateFormat) }
 
 // A waitingSwitch is the entries and signatures of a format that the log has yet to accept.
 type waitingSwitch struct {
 	Records  []Record             `cbor:"1,keyasint,omitempty"`
 	Orders   []Order              `cbor:"2,keyasint,omitempty"`
 	Removals []RemovalCertificate `cbor:"3,keyasint,omitempty"`
+	Tallies  []Tally              `cbor:"4,keyasint,omitempty"`
 }
 
 // ForAnyTool returns a snapshot in a form that every release which reads the accepted log can load.
 func (l *Ledger) ForAnyTool(b Bundle) Bundle {
-	if l.certifies() {
-		return b
+	for format := uint64(roster.MaxFormat); format > max(l.head.Header.Format, HeardFormat); format-- {
+		later := func(r Record) bool { return r.Entry.Header.Format == format }
+		hidden := waitingSwitch{Records: lists.Filter(b.Records, later)}
+		b.Records = slices.DeleteFunc(slices.Clone(b.Records), later)
+		if format == CertificateFormat {
+			hidden.Orders, hidden.Removals = l.Illegible(b.Orders), b.Removals
+			b = l.Legible(b)
+		} else {
+			onlyLater := func(t Tally) bool { return l.earliestFormat(t.Change) == format }
+			hidden.Tallies = lists.Filter(b.Tallies, onlyLater)
+			b.Tallies = slices.DeleteFunc(slices.Clone(b.Tallies), onlyLater)
+		}
+		if len(hidden.Records)+len(hidden.Orders)+len(hidden.Removals)+len(hidden.Tallies) > 0 {
+			b.Locks = append(slices.Clip(b.Locks), Certificate{Ballot: Ballot{Set: switchSet(format)}, Signers: wire.Encode(hidden)})
+		}
 	}
-	later := func(r Record) bool { return r.Entry.Header.Format >= CertificateFormat }
-	hidden := waitingSwitch{lists.Filter(b.Records, later), l.Illegible(b.Orders), b.Removals}
-	if len(hidden.Records)+len(hidden.Orders)+len(hidden.Removals) == 0 {
-		return b
-	}
-	b = l.Legible(b)
-	b.Records = slices.DeleteFunc(slices.Clone(b.Records), later)
-	b.Locks = append(slices.Clip(b.Locks), Certificate{Ballot: Ballot{Set: switchSet}, Signers: wire.Encode(hidden)})
 	return b
+}
+
+// earliestFormat returns the lowest format of the entries that hold a waiting change, or 0.
+func (l *Ledger) earliestFormat(change wire.Hash) (format uint64) {
+	for _, n := range l.nodes {
+		if slices.Contains(n.IDs, change) && (format == 0 || n.Header.Format < format) {
+			format = n.Header.Format
+		}
+	}
+	return format
 }
 
 // unwrapSwitch undoes ForAnyTool. No entry of an earlier format follows one that it hid, so parents still come first.
 func (b *Bundle) unwrapSwitch() error {
-	i := slices.IndexFunc(b.Locks, holdsSwitch)
-	if i < 0 {
-		return nil
+	for format := uint64(CertificateFormat); format <= roster.MaxFormat; format++ {
+		set := switchSet(format)
+		i := slices.IndexFunc(b.Locks, func(c Certificate) bool { return c.Ballot.Set == set })
+		if i < 0 {
+			continue
+		}
+		hidden, err := wire.Decode[waitingSwitch](b.Locks[i].Signers)
+		if err != nil {
+			return err
+		}
+		b.Records, b.Orders = append(b.Records, hidden.Records...), append(b.Orders, hidden.Orders...)
+		b.Removals, b.Tallies = append(b.Removals, hidden.Removals...), append(b.Tallies, hidden.Tallies...)
+		b.Locks = slices.Delete(b.Locks, i, i+1)
 	}
-	hidden, err := wire.Decode[waitingSwitch](b.Locks[i].Signers)
-	b.Records, b.Orders, b.Removals = append(b.Records, hidden.Records...), append(b.Orders, hidden.Orders...), append(b.Removals, hidden.Removals...)
-	b.Locks = slices.Delete(b.Locks, i, i+1)
-	return err
+	return nil
 }

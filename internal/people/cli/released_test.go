@@ -20,8 +20,12 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar")
 }
 
-func TestBesideThePreviousRelease(t *testing.T) {
-	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar", "testdata/switch-closes.txtar",
+func TestBesideTheFifthRelease(t *testing.T) {
+	besideRelease(t, builds.Fifth, "previous", "testdata/mixed-switch-5.txtar")
+}
+
+func TestBesideTheFourthRelease(t *testing.T) {
+	besideRelease(t, builds.Fourth, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar", "testdata/switch-closes.txtar",
 		"testdata/switch-behind-admins.txtar", "testdata/going-back.txtar")
 }
 

@@ -26,7 +26,7 @@ var (
 	Fourth = Release{"58bc3ff", 3}
 	Fifth  = Release{"724c1cf4", 4}
 	// Releases are those whose stored files the tests open.
-	Releases = []Release{First, Second, Third, Fourth}
+	Releases = []Release{First, Second, Third, Fourth, Fifth}
 )
 
 // Previous is the only release whose daemons work beside this tree's. Of the others, this tree reads what they stored.
