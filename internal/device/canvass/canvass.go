@@ -53,7 +53,7 @@ type message struct {
 	Asker   wire.Key   `cbor:"3,keyasint,omitzero"`
 	Devices []wire.Key `cbor:"4,keyasint,omitempty"`
 	Body    []byte     `cbor:"5,keyasint,omitempty"`
-	Piece   piece      `cbor:"6,keyasint,omitzero"`
+	Piece   *piece     `cbor:"6,keyasint,omitempty"`
 }
 
 // Config is what New needs.

@@ -110,3 +110,18 @@ func TestALongAnswerCrossesAThinUplink(t *testing.T) {
 		}
 	})
 }
+
+// A release refuses a datagram with a field that it lacks.
+func TestAWholeAnswerHasOnlyTheFifthReleasesFields(t *testing.T) {
+	type released struct {
+		Kind    kind       `cbor:"1,keyasint"`
+		ID      uint64     `cbor:"2,keyasint"`
+		Asker   wire.Key   `cbor:"3,keyasint,omitzero"`
+		Devices []wire.Key `cbor:"4,keyasint,omitempty"`
+		Body    []byte     `cbor:"5,keyasint,omitempty"`
+	}
+	sent := message{Kind: answer, ID: 1, Asker: wire.Key{1}, Devices: []wire.Key{{2}}, Body: []byte("journal")}
+	if _, err := wire.Decode[released](wire.Encode(sent)); err != nil {
+		t.Error(err)
+	}
+}

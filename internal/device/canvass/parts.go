@@ -21,6 +21,8 @@ type piece struct {
 	Index, Count uint8
 }
 
+func (p *piece) valid() bool { return p != nil && p.Index < p.Count && p.Count <= mostPieces }
+
 type longAnswer struct {
 	id   uint64
 	body []byte
@@ -53,7 +55,7 @@ func (n *Node) answerAgain(to wire.Key, reply message) bool {
 // trickle sends an answer in pieces, and then whole, for a collector that passes no pieces on.
 func (n *Node) trickle(to wire.Key, whole message) {
 	bodies, m := slices.Collect(slices.Chunk(whole.Body, pieceSize)), whole
-	m.Kind, m.Piece = part, piece{Sum: wire.Digest("canvass-answer/1", whole.Body), Count: uint8(len(bodies))}
+	m.Kind, m.Piece = part, &piece{Sum: wire.Digest("canvass-answer/1", whole.Body), Count: uint8(len(bodies))}
 	for i, body := range bodies {
 		m.Body, m.Piece.Index = body, uint8(i)
 		n.send(to, m)
@@ -74,7 +76,7 @@ func (q *inquiry) heard(m message) {
 		q.answered(device, m.Body)
 		return
 	}
-	if !q.missing[device] || p.Index >= p.Count || p.Count > mostPieces || len(m.Body) > pieceSize {
+	if !q.missing[device] || !p.valid() || len(m.Body) > pieceSize {
 		return
 	}
 	a := q.parts[device]
