@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	ns "qmesh/internal/proof/netnstest"
@@ -48,7 +49,8 @@ func (w *world) receive(as kind, who string, m []byte) {
 func (w *world) serve(h *ns.Host) {
 	streams, err := ns.Inside(h, func() (net.Listener, error) { return net.Listen("tcp4", port) })
 	w.must(err)
-	datagrams, err := ns.Inside(h, func() (net.PacketConn, error) { return net.ListenPacket("udp4", port) })
+	roomy := net.ListenConfig{Control: enlargeBuffer}
+	datagrams, err := ns.Inside(h, func() (net.PacketConn, error) { return roomy.ListenPacket(w.t.Context(), "udp4", port) })
 	w.must(err)
 	w.closeAtEnd(streams)
 	w.closeAtEnd(datagrams)
@@ -68,6 +70,14 @@ func (w *world) serve(h *ns.Host) {
 			_, _ = datagrams.WriteTo(m[:n], from)
 		}
 	}()
+}
+
+// enlargeBuffer keeps what a daemon has delivered from being lost while this process stands still.
+func enlargeBuffer(_, _ string, c syscall.RawConn) (err error) {
+	failed := c.Control(func(fd uintptr) {
+		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUFFORCE, 16<<20)
+	})
+	return cmp.Or(failed, err)
 }
 
 func (w *world) closeAtEnd(c io.Closer) { context.AfterFunc(w.t.Context(), func() { c.Close() }) }
