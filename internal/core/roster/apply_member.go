@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -79,7 +78,7 @@ func (d *draft) edit(edit MemberEdit) error {
 	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
 	m.Tags = amend(m.Tags, edit.Untag, edit.Tag)
 	m.Routes = amend(m.Routes, edit.DropRoutes, edit.ownRoutes())
-	m.Shared = lists.Filter(m.Shared, m.Routing)
+	m.Shared = d.keptShared(&m, old.Shared, old.Routes)
 	if len(edit.DropRoutes) > 0 {
 		m.StandsBy = wire.Key{}
 	}

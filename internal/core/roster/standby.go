@@ -135,7 +135,7 @@ func (d *draft) pair(old *Member, m Member, p Pairing, routes []netip.Prefix) er
 	}
 	sharing := *gateway
 	sharing.Shared = p.Shared
-	if err := sharing.checkShared(); err != nil {
+	if err := d.checkShared(&sharing); err != nil {
 		return err
 	}
 	m.StandsBy = gateway.Key
@@ -144,17 +144,33 @@ func (d *draft) pair(old *Member, m Member, p Pairing, routes []netip.Prefix) er
 	return nil
 }
 
-func (m *Member) checkShared() error {
+// checkShared wants an address in a routed subnet, where each machine can prove its LAN. From MergeFormat on, others may be on any LAN, for phones.
+func (d *draft) checkShared(m *Member) error {
 	if len(m.Shared) == 0 || len(m.Shared) > MaxRoutes {
 		return fmt.Errorf("%w: a gateway shares 1 to %d addresses with its standby", ErrInvalid, MaxRoutes)
 	}
 	for i, address := range m.Shared {
 		host := m.Routing(address.Prev()) && m.Routing(address) && m.Routing(address.Next())
+		if !m.Routing(address) && d.sharesUnrouted(m, m.Shared) {
+			host = address.Is4() && address.IsGlobalUnicast() && !slices.ContainsFunc(d.Pools(), func(p Pool) bool { return p.Range.Contains(address) })
+		}
 		if !host || slices.Contains(m.Shared[:i], address) {
 			return fmt.Errorf("%w: the shared address %s is listed twice, or is no machine's in a subnet that %s routes", ErrInvalid, address, m.Name)
 		}
 	}
 	return nil
+}
+
+func (d *draft) sharesUnrouted(m *Member, shared []netip.Addr) bool {
+	return d.Format() >= MergeFormat && slices.ContainsFunc(shared, m.Routing)
+}
+
+// keptShared returns the shared addresses that m keeps of those that went with some routes.
+func (d *draft) keptShared(m *Member, shared []netip.Addr, routes []netip.Prefix) []netip.Addr {
+	former := Member{Routes: routes}
+	return lists.Filter(shared, func(address netip.Addr) bool {
+		return m.Routing(address) || !former.Routing(address) && d.sharesUnrouted(m, shared)
+	})
 }
 
 // setStandsBy changes whom the standby of a gateway stands by for, if it has one. The zero key ends its role.
@@ -177,7 +193,7 @@ func (d *draft) promote(heir *Member, place Place) {
 func (d *draft) giveRoutes(heir *Member, routes []netip.Prefix, shared []netip.Addr) {
 	m := *heir
 	m.StandsBy, m.Routes = wire.Key{}, amend(m.Routes, nil, d.stillFree(routes, heir))
-	m.Shared = lists.Filter(shared, m.Routing)
+	m.Shared = d.keptShared(&m, shared, routes)
 	d.put(heir, &m)
 }
 
@@ -246,7 +262,7 @@ func (d *draft) inheritPair(heir *Member, place Place) {
 	switch {
 	case m.Phone():
 	case len(place.Shared) > 0:
-		m.Shared = lists.Filter(place.Shared, m.Routing)
+		m.Shared = d.keptShared(&m, place.Shared, place.Routes)
 		d.put(heir, &m)
 		d.setStandsBy(place.Key, m.Key)
 	case len(vacated.Routes) == 0 || len(m.Routes) > 0 || taken:

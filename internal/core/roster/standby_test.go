@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -151,5 +152,21 @@ func TestBadPairsAreRefused(t *testing.T) {
 	}
 	if err := unpaired(t, 3).CheckFormat(new(standBy("spare", "first", "192.168.1.2"))); !errors.Is(err, roster.ErrOldFormat) {
 		t.Errorf("format 3 says %v", err)
+	}
+}
+
+func TestAnUnroutedAddressIsSharedOnlyBesideARoutedOneInFormat5(t *testing.T) {
+	for address, fits := range map[string]bool{"192.168.9.2": true, "127.0.0.2": false, "fd00::2": false} {
+		for _, format := range []uint64{4, roster.MergeFormat} {
+			r, c := unpaired(t, format), standBy("spare", "first", address)
+			if _, problems := r.Apply(c); problems == nil {
+				t.Errorf("format %d shares %s alone", format, address)
+			}
+			c.Edit[0].Standby.Shared = append(c.Edit[0].Standby.Shared, netip.MustParseAddr("192.168.1.2"))
+			r, _ = r.Apply(c, roster.Change{Remove: []wire.Key{key("first")}})
+			if promoted, _ := r.Member(key("spare")); (len(promoted.Shared) == 2) != (fits && format == roster.MergeFormat) {
+				t.Errorf("format %d, with %s: the promoted standby has %v", format, address, promoted.Shared)
+			}
+		}
 	}
 }

@@ -188,7 +188,7 @@ func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.D
 func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
 	var guesses []onlink.Guess
 	if found.obstacle == "" && m.partner != nil && partnerLeads {
-		for _, b := range found.berths {
+		for _, b := range found.routedBerths(m.gateway) {
 			if a.proved != m.partner.Key || !a.linkAt(b.Own.Index, b.Own.Addr()).known {
 				guesses = append(guesses, guess(m, b))
 			}
@@ -206,7 +206,7 @@ func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
 	}
 	keyed := a.where == home || m.self == m.gateway || a.keyed == m.gateway.Key
 	switch {
-	case unproved == len(m.gateway.Shared): // with fewer, the partner may be on just the LANs that this machine has lost
+	case unproved == len(lists.Filter(m.gateway.Shared, m.gateway.Routing)): // with fewer, the partner may be on just the LANs that this machine has lost
 		a.move(away)
 	case keyed && m.partner != nil && a.proved == m.partner.Key:
 		a.move(home)

@@ -394,3 +394,23 @@ func TestANewStandbyIsAstrayBeforeItsSeatHasLookedAtTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing.T) {
+	w := newWorld(t)
+	w.change(roster.Change{Format: roster.MergeFormat})
+	w.first.second, w.spare.second = true, true
+	w.edit(roster.MemberEdit{
+		Key: w.spare.view.Self, AddRoutes: []netip.Prefix{firstLAN},
+		Standby: &roster.Pairing{Gateway: w.first.view.Self, Shared: []netip.Addr{sharedOnSecond, shared}},
+	})
+	w.edit(roster.MemberEdit{Key: w.first.view.Self, Owner: new("nurse")})
+	w.run(5 * time.Second)
+	if o := w.spare.orders(false, false); len(o.Berths) != 2 || !w.spare.seat.Report().Ready {
+		t.Errorf("the standby would take %v, and warns %q", o.Berths, w.spare.seat.Report().Warnings)
+	}
+	w.spare.elsewhere = true
+	w.now += time.Minute
+	if w.run(5 * time.Second); !w.spare.seat.Astray() {
+		t.Error("a standby that was moved is at home")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/roster"
 )
 
@@ -62,6 +63,11 @@ func (l lan) count() int {
 	return len(distinct)
 }
 
+// routedBerths leaves out those that only phones use. Nothing is sent there in the clear, so they need no proof.
+func (l lan) routedBerths(gateway *roster.Member) []Berth {
+	return lists.Filter(l.berths, func(b Berth) bool { return gateway.Routing(b.Shared) })
+}
+
 // survey takes only a link that is known to lead to the subnet, since an uplink may have the same numbers.
 func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, hosts netip.Prefix) bool) (found lan) {
 	for _, a := range assigned {
@@ -82,14 +88,16 @@ func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, h
 		}
 	}
 	for _, address := range gateway.Shared {
-		i := slices.IndexFunc(found.links, func(a Assigned) bool { return a.Contains(address) && isHome(a.Index, single(address)) })
+		i := slices.IndexFunc(assigned, func(a Assigned) bool {
+			return a.Contains(address) && !a.IsSingleIP() && (!gateway.Routing(address) || isHome(a.Index, single(address)))
+		})
 		if i >= 0 {
-			found.berths = append(found.berths, Berth{address, found.links[i]})
+			found.berths = append(found.berths, Berth{address, assigned[i]})
 		} else {
 			found.lacking = fmt.Sprintf("this machine is not on the LAN of the shared address %s: plug it in there, with an address of its own", address)
 		}
 	}
-	if len(found.berths) == 0 {
+	if len(found.routedBerths(gateway)) == 0 {
 		found.obstacle = cmp.Or(found.obstacle, found.lacking)
 	}
 	return found
