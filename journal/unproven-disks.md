@@ -8,7 +8,7 @@ Seals, grants and answers to polls each had their own idea of when a restore was
 1. Enough vouchers that do answer have been heard to include one of every quorum that it was in.
 2. A whole quorum of admins has voted for one entry at this device since it started.
 3. A whole quorum's votes for one entry are dated since it started, and one voucher answers. For a reseat, no voucher need answer.
-4. At a sole voucher, such votes are dated from a minute before the start, every device answers with nothing newer, and most of them (two at least) have kept their disks.
+4. At a sole voucher, such votes are dated since the restore, every device answers with nothing newer, and most of them (two at least) have kept their disks.
 5. An entry is saved, and a quorum's tools have [signed a challenge](bugs/restored-voucher-deadlocks-with-nothing-to-sign.md) of this run.
 
 Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.
@@ -33,8 +33,7 @@ A restored voucher of the previous release still answers polls.
 
 **The fourth proof came later.** Without it, `scenarios/independent/one-gateway.yaml` failed: admins who sign at a laptop could never wake a sole voucher.
 The devices' word alone was rejected again, because a removal that was signed at the gateway overnight is on no other disk. Votes of any age were rejected, because a laptop may hold an entry whose seal it missed.
-The minute is the allowance for clocks that votes from the future already had. The scenario relies on it, since its admins sign two seconds before the start.
-It is the weakest proof: a change is lost if it was made after those votes, within that minute, and reached no device that kept its disk.
+At first it took [votes from the minute before the start](bugs/sole-voucher-trusts-votes-from-before-its-restore.md), since the scenario's admins sign two seconds before that.
 
 ## What no rule can give
 

@@ -83,6 +83,9 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if len(a.Standing.Barred) > maxNamed {
 		return fmt.Errorf("%w: answer", wire.ErrOversized)
 	}
+	if k.mustering() {
+		k.noteMustered(from, a.Standing)
+	}
 	if a.Standing.Digest == unsure && k.facts.counts(from) {
 		k.recovering.raise(from, made)
 		return nil
@@ -92,9 +95,6 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	}
 	if _, asked := k.roll[from]; asked {
 		k.roll.raise(from, made)
-	}
-	if k.mustering() {
-		k.countMuster(from, a.Standing)
 	}
 	if !k.facts.counts(from) || k.facts.outdated(a.Standing) {
 		return nil

@@ -185,7 +185,6 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
-	k.muster = muster{kept: map[wire.Key]bool{}}
 	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
 	k.lender.served, k.timekeeper.started = longAgo, now.Boot
 	k.facts.lists, k.courier.partial = map[wire.Hash]List{}, map[wire.Key]partialList{}

@@ -13,36 +13,76 @@ const (
 	musterEvery = 500 * time.Millisecond
 )
 
-// A muster stands in for another voucher's word, at a restored voucher that knows of no other.
-// Every device must answer, because any that is silent may be the only one that knows more.
-// Most must have kept their disks, and two at least, because one that did may be the stolen one.
+// A muster is how a restored voucher asks every device whether it knows more.
 type muster struct {
-	wanted, done bool
-	// kept holds the devices that have answered with nothing that this one lacks, and whether each has kept its disk.
-	kept map[wire.Key]bool
-	due  time.Duration
-	turn int
+	wanted  bool
+	answers map[wire.Key]mustered
+	count   Muster
+	due     time.Duration
+	// round holds those that this round has yet to ask, and askedAll is set once one has ended.
+	round    []wire.Key
+	askedAll bool
 }
 
-// Muster starts or stops asking the devices, and reports whether they have shown that this one lacks nothing.
-func (k *Keeper) Muster(wanted bool) bool {
-	k.muster.wanted = wanted
-	return wanted && k.muster.done
+// mustered is one device's answer.
+type mustered struct {
+	ahead, restored bool
+	// clock is the earliest that its date can mean, or 0.
+	clock origin
 }
 
-func (k *Keeper) mustering() bool { return k.muster.wanted && !k.muster.done && k.forgetful() }
+// A Muster is what the other devices have answered. It is zero until each has had time to.
+type Muster struct {
+	// Whole means that every device has answered with nothing that this one lacks. Ahead means that one knows more.
+	Whole, Ahead bool
+	// Kept counts those that know no more and have kept their disks, and Restored those that have not.
+	Kept, Restored int
+	// Lag is how far this device's clock is behind the latest of theirs, if any gave a date.
+	Lag   time.Duration
+	Dated bool
+}
 
-func (k *Keeper) countMuster(from wire.Key, s Standing) {
-	kept := s.Digest != unsure
-	if !kept {
-		s.Digest = wire.Hash{}
+// Muster starts or stops asking the devices.
+func (k *Keeper) Muster(wanted bool) Muster {
+	if k.muster.wanted != wanted {
+		k.muster = muster{wanted: wanted, answers: map[wire.Key]mustered{}}
 	}
-	if k.facts.holds(s) {
-		k.muster.kept[from] = kept
-	} else {
-		delete(k.muster.kept, from)
+	return k.muster.count
+}
+
+func (k *Keeper) mustering() bool { return k.muster.wanted && k.forgetful() }
+
+func (k *Keeper) noteMustered(from wire.Key, s Standing) {
+	a := mustered{restored: s.Digest == unsure}
+	if a.restored {
+		s.Digest = wire.Hash{}
+	} else if s.Date != 0 {
+		a.clock = originOf(s.Date, k.now.Boot)
+	}
+	if a.ahead = !k.facts.holds(s); a.ahead {
 		k.cfg.Host.Fetch(from)
 	}
+	k.muster.answers[from] = a
+}
+
+// countMuster also returns the devices that are still to be asked.
+func (k *Keeper) countMuster() (count Muster, unsettled []wire.Key) {
+	for member := range k.facts.Roster.Scan() {
+		switch a, answered := k.muster.answers[member.Key]; {
+		case member.Phone() || member.Key == k.self || k.facts.Barred(member.Key):
+		case !answered || a.ahead:
+			count.Ahead, unsettled = count.Ahead || a.ahead, append(unsettled, member.Key)
+		case a.restored:
+			count.Restored++
+		default:
+			count.Kept++
+			if a.clock != 0 {
+				count.Dated, count.Lag = true, max(count.Lag, k.behind(a.clock))
+			}
+		}
+	}
+	count.Whole = len(unsettled) == 0
+	return count, unsettled
 }
 
 func (k *Keeper) stepMuster() time.Duration {
@@ -52,30 +92,26 @@ func (k *Keeper) stepMuster() time.Duration {
 	} else if now < m.due {
 		return m.due
 	}
-	var silent []wire.Key
-	kept, restored := 0, 0
-	for member := range k.facts.Roster.Scan() {
-		switch itsOwn, answered := m.kept[member.Key]; {
-		case member.Phone() || member.Key == k.self || k.facts.Barred(member.Key):
-		case !answered:
-			silent = append(silent, member.Key)
-		case itsOwn:
-			kept++
-		default:
-			restored++
-		}
-	}
-	m.done = len(silent) == 0 && kept > max(restored, 1)
-	if m.done {
+	count, unsettled := k.countMuster()
+	if (m.askedAll || count.Whole) && count != m.count {
+		m.count = count
 		return now + time.Millisecond // for the caller to ask again
 	}
-	nonce := k.mint.nonce(now)
-	for range min(musterBatch, len(silent)) {
-		k.send(silent[m.turn%len(silent)], Message{Ask: &nonce})
-		m.turn++
+	if len(m.round) == 0 {
+		m.round = unsettled
 	}
+	nonce, batch := k.mint.nonce(now), min(musterBatch, len(m.round))
+	for _, key := range m.round[:batch] {
+		k.send(key, Message{Ask: &nonce})
+	}
+	m.round = m.round[batch:]
+	m.askedAll = m.askedAll || len(m.round) == 0
 	m.due = now + musterEvery
 	return m.due
+}
+
+func (k *Keeper) behind(theirs origin) time.Duration {
+	return (time.Duration(theirs-k.ownClock()) * time.Millisecond).Truncate(time.Second)
 }
 
 // Lag returns how far this device's clock is behind the latest of some vouchers', and whether all have answered.
@@ -85,10 +121,10 @@ func (k *Keeper) Lag(vouchers []wire.Key) (lag time.Duration, known bool) {
 		_, restored := k.recovering[voucher]
 		switch theirs := k.calendar.clocks[voucher]; {
 		case theirs != 0:
-			lag = max(lag, time.Duration(theirs-k.ownClock())*time.Millisecond)
+			lag = max(lag, k.behind(theirs))
 		case !restored:
 			return 0, false
 		}
 	}
-	return lag.Truncate(time.Second), len(vouchers) > 0
+	return lag, len(vouchers) > 0
 }

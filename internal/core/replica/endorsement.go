@@ -90,16 +90,11 @@ func (v *vouching) freshToWitnesses(vote chain.Vote) bool {
 	return known && v.castSince(vote, v.endorsement.started+lag)
 }
 
-// recent reports whether a vote may be fresh, if its admin's clock is behind.
-func (v *vouching) recent(vote chain.Vote) bool {
-	return v.castHere(vote) || v.castSince(vote, v.endorsement.started-clocksDiffer)
-}
-
 // endorsed returns how many other vouchers must still show that the log is current, if that is fewer than usual after a restore.
 // Only clocks tell that votes which were cast elsewhere are new, so those need one, or where there is no other, a muster of the devices.
 // A reseat has given up on the other vouchers.
 func (v *vouching) endorsed() (witnesses int, ok bool) {
-	e, l := &v.endorsement, v.r.ledger
+	e := &v.endorsement
 	if !v.mayLackVotes() || e.alone || len(v.seats) == 0 {
 		return 0, true
 	}
@@ -116,13 +111,10 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 		e.given, e.alone, e.parent = true, true, n.Header.Position // it may have been in force before
 		return 0, true
 	}
-	if len(l.Head().Vouchers().Keys) == 1 && v.keeper != nil {
-		if entries := v.endorsing(v.recent); v.keeper.Muster(len(entries) > 0) {
-			e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
-			return 0, true
-		}
+	if v.keeper == nil {
+		return 1, e.given
 	}
-	return 1, e.given
+	return v.mustered()
 }
 
 // endorsing returns the entries that have a quorum of new votes, and no rival.

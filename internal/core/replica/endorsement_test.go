@@ -109,19 +109,23 @@ func TestARestoredVoucherThatOthersLeaseStaysUnprovenThroughARestart(t *testing.
 func TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices(t *testing.T) {
 	for name, c := range map[string]struct {
 		laptops, off, restored int
-		age                    time.Duration
+		age, untouched, behind time.Duration
 		wakes                  bool
 	}{
-		"all answer":          {laptops: 4, restored: 1, age: 2 * time.Second, wakes: true},
-		"one is off":          {laptops: 4, off: 1},
-		"half are restored":   {laptops: 4, restored: 2},
-		"there is only one":   {laptops: 1},
-		"the votes are stale": {laptops: 4, age: 2 * time.Minute},
+		"all answer":                    {laptops: 4, restored: 1, age: 2 * time.Second, untouched: 4 * time.Second, wakes: true},
+		"the votes precede the restore": {laptops: 4, age: 10 * time.Second, untouched: 4 * time.Second},
+		"the copy has lain ready":       {laptops: 4, age: 10 * time.Second, untouched: time.Hour},
+		"its clock has resumed":         {laptops: 4, behind: time.Hour},
+		"one is off":                    {laptops: 4, off: 1},
+		"half are restored":             {laptops: 4, restored: 2},
+		"there is only one":             {laptops: 1},
+		"the votes are stale":           {laptops: 4, age: 2 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMesh(t, 1, c.laptops+1)
 			gateways, laptops := m.clinics(1, c.laptops+1)
 			g, on := gateways[0], laptops[:c.laptops-c.off]
+			g.untouched, g.behind = c.untouched, c.behind
 			g.restore(g.disk.Backup())
 			for _, d := range laptops[1:][:c.restored] {
 				d.restore(d.disk.Backup())

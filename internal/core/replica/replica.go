@@ -44,6 +44,8 @@ type Config struct {
 	Barred []wire.Key
 	// Seq is the last Effects.Seq of a replica that this one replaces.
 	Seq uint64
+	// Untouched is how long a restored or emptied directory had lain unchanged when this replica was opened, if that is known.
+	Untouched time.Duration
 	// KeepMark leaves a restored disk marked, for the daemon that follows a command. Only that can tell the other files.
 	KeepMark bool
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
