@@ -80,13 +80,20 @@ func (v *vouching) fresh(vote chain.Vote) bool {
 	return v.castHere(vote) || v.castSince(vote, v.endorsement.started)
 }
 
+// witnesses returns the other sealers that have answered a poll.
+func (v *vouching) witnesses() []wire.Key {
+	if s := v.seat(v.r.ledger.Head().Vouchers().ID); s != nil {
+		return s.voucher.Heard()
+	}
+	return nil
+}
+
 // freshToWitnesses goes by the clocks of vouchers that kept their disks, since this one's may have resumed from the backup.
 func (v *vouching) freshToWitnesses(vote chain.Vote) bool {
-	s := v.seat(v.r.ledger.Head().Vouchers().ID)
-	if v.keeper == nil || s == nil {
+	if v.keeper == nil {
 		return false
 	}
-	lag, known := v.keeper.Lag(s.voucher.Heard())
+	lag, known := v.keeper.Lag(v.witnesses())
 	return known && v.castSince(vote, v.endorsement.started+lag)
 }
 
@@ -141,7 +148,9 @@ func (v *vouching) unprovenWarnings() []string {
 	const sign = "a whole quorum of admins signs one new change at this device while it runs, such as 'qmesh rotate'; first switch on every device that may hold a newer log"
 	l := v.r.ledger
 	warnings := []string{"this is the only voucher that its restored disk knows of, so it seals nothing and grants no lease until " + sign}
-	if set := l.Head().Vouchers(); len(set.Keys) > 1 {
+	if set := l.Head().Vouchers(); len(set.Keys) == 2 {
+		warnings[0] = "this voucher waits to hear from the other and from one more device, and restored ones do not count; if too few have kept their disks, it waits until " + sign
+	} else if len(set.Keys) > 2 {
 		warnings[0] = fmt.Sprintf("this voucher waits to hear from %d of the others, and restored ones do not count; if too few have kept their disks, it waits until %s",
 			seal.Witnesses(len(set.Keys), set.Q, true), sign)
 	}

@@ -273,3 +273,17 @@ func (d *device) attendedBy(admins ...wire.Signer) {
 		d.drain()
 	}
 }
+
+func TestOneOfTwoVouchersDoesNotProveTheOtherAlone(t *testing.T) {
+	m := newMesh(t, 2, 3)
+	gateways, laptops := m.clinics(2, 3)
+	g, restored, kept := gateways[0], laptops[0], laptops[1]
+	m.isolate(g, gateways[1], restored)
+	g.restore(g.disk.Backup())
+	restored.restore(restored.disk.Backup())
+	if m.link(g, gateways[1], restored); m.run(time.Minute, g.leased) {
+		t.Fatal("it has a lease on the word of a voucher that may have been stolen and replaced")
+	}
+	m.isolate(g, gateways[1], kept)
+	m.await("a device that kept its disk has agreed", 10*time.Second, g.leased)
+}

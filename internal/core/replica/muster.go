@@ -28,12 +28,13 @@ func (v *vouching) signedSince(since time.Duration) []*chain.Node {
 func (v *vouching) mustered() (witnesses int, ok bool) {
 	e, sealers := &v.endorsement, len(v.r.ledger.Head().Vouchers().Keys)
 	signedElsewhere := sealers == 1 && len(v.signedSince(v.restoredAt())) > 0
-	m := v.keeper.Muster(signedElsewhere)
+	partnered := sealers == 2 && len(v.witnesses()) > 0
+	m := v.keeper.Muster(signedElsewhere || partnered)
 	if signedElsewhere && m.Whole && m.Dated && m.Kept > max(m.Restored, 1) {
 		if entries := v.signedSince(v.restoredAt() + m.Lag); len(entries) > 0 {
 			e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
 			return 0, true
 		}
 	}
-	return 1, e.given
+	return 1, e.given || partnered && m.Kept > 1 && !m.Ahead
 }

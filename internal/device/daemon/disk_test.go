@@ -177,6 +177,7 @@ func TestARestoredDeviceHasNoTunnelsAndIsStampedOnce(t *testing.T) {
 		t.Errorf("status does not say that it has no tunnels: %v", err)
 	}
 	m.up("clinic-2-gateway", d)
+	m.up("clinic-1-device-1", d) // one other device alone proves nothing
 	m.await("it reopens", func() bool { return d.View().Leased(d.cfg.Clock.Now()) && !d.warns("restored") })
 	if m.must(m.stop(d)); m.start(dir).warns("restored") {
 		t.Error("it is held back again after a restart")
