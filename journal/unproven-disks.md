@@ -8,7 +8,7 @@ Seals, grants and answers to polls each had their own idea of when a restore was
 1. Enough vouchers that do answer have been heard to include one of every quorum that it was in.
 2. A whole quorum of admins has voted for one entry at this device since it started.
 3. A whole quorum's votes for one entry are dated since it started, and one voucher answers. For a reseat, no voucher need answer.
-4. At a sole voucher, such votes are dated since the restore, every device answers with nothing newer, and most of them (two at least) have kept their disks.
+4. With no voucher to answer, [two devices date such votes](bugs/phone-admins-cannot-wake-a-restored-voucher.md). Or they are dated since the restore, every device answers with nothing newer, and most of them (two at least) have kept their disks.
 5. An entry is saved, and a quorum's tools have [signed a challenge](bugs/restored-voucher-deadlocks-with-nothing-to-sign.md) of this run.
 
 Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.

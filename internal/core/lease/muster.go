@@ -37,9 +37,9 @@ type Muster struct {
 	Whole, Ahead bool
 	// Kept counts those that know no more and have kept their disks, and Restored those that have not.
 	Kept, Restored int
-	// Lag is how far this device's clock is behind the latest of theirs, if any gave a date.
-	Lag   time.Duration
-	Dated bool
+	// Clocks counts those that gave a date, and Lag is how far this device's clock is behind the latest.
+	Clocks int
+	Lag    time.Duration
 }
 
 // Muster starts or stops asking the devices.
@@ -56,7 +56,8 @@ func (k *Keeper) noteMustered(from wire.Key, s Standing) {
 	a := mustered{restored: s.Digest == unsure}
 	if a.restored {
 		s.Digest = wire.Hash{}
-	} else if s.Date != 0 {
+	}
+	if s.Date != 0 {
 		a.clock = originOf(s.Date, k.now.Boot)
 	}
 	if a.ahead = !k.facts.holds(s); a.ahead {
@@ -68,17 +69,20 @@ func (k *Keeper) noteMustered(from wire.Key, s Standing) {
 // countMuster also returns the devices that are still to be asked.
 func (k *Keeper) countMuster() (count Muster, unsettled []wire.Key) {
 	for member := range k.facts.Roster.Scan() {
-		switch a, answered := k.muster.answers[member.Key]; {
-		case member.Phone() || member.Key == k.self || k.facts.Barred(member.Key):
+		if member.Phone() || member.Key == k.self || k.facts.Barred(member.Key) {
+			continue
+		}
+		a, answered := k.muster.answers[member.Key]
+		switch {
 		case !answered || a.ahead:
 			count.Ahead, unsettled = count.Ahead || a.ahead, append(unsettled, member.Key)
 		case a.restored:
 			count.Restored++
 		default:
 			count.Kept++
-			if a.clock != 0 {
-				count.Dated, count.Lag = true, max(count.Lag, k.behind(a.clock))
-			}
+		}
+		if a.clock != 0 {
+			count.Clocks, count.Lag = count.Clocks+1, max(count.Lag, k.behind(a.clock))
 		}
 	}
 	count.Whole = len(unsettled) == 0

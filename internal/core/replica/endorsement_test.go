@@ -112,14 +112,15 @@ func TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices(t *testing
 		age, untouched, behind time.Duration
 		wakes                  bool
 	}{
-		"all answer":                    {laptops: 4, restored: 1, age: 2 * time.Second, untouched: 4 * time.Second, wakes: true},
-		"the votes precede the restore": {laptops: 4, age: 10 * time.Second, untouched: 4 * time.Second},
-		"the copy has lain ready":       {laptops: 4, age: 10 * time.Second, untouched: time.Hour},
-		"its clock has resumed":         {laptops: 4, behind: time.Hour},
-		"one is off":                    {laptops: 4, off: 1},
-		"half are restored":             {laptops: 4, restored: 2},
-		"there is only one":             {laptops: 1},
-		"the votes are stale":           {laptops: 4, age: 2 * time.Minute},
+		"all answer":                     {laptops: 4, restored: 1, age: 2 * time.Second, untouched: 4 * time.Second, wakes: true},
+		"the votes precede the restore":  {laptops: 4, age: 10 * time.Second, untouched: 4 * time.Second},
+		"the copy has lain ready":        {laptops: 4, age: 10 * time.Second, untouched: time.Hour},
+		"its clock has resumed":          {laptops: 4, behind: time.Hour},
+		"one is off":                     {laptops: 4, off: 1, age: 2 * time.Second, untouched: 4 * time.Second},
+		"two date votes since the start": {laptops: 4, off: 2, restored: 1, wakes: true},
+		"half are restored":              {laptops: 4, restored: 2, age: 2 * time.Second, untouched: 4 * time.Second},
+		"there is only one":              {laptops: 1},
+		"the votes are stale":            {laptops: 4, age: 2 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMesh(t, 1, c.laptops+1)

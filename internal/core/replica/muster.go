@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/lease"
 )
 
 // restoreLasts is how long before a start a restore can still be dated by its files.
@@ -24,17 +25,31 @@ func (v *vouching) signedSince(since time.Duration) []*chain.Node {
 }
 
 // mustered is endorsed, for the proofs that need the devices' word too.
-// One device that has kept its disk is never enough, since it may be the stolen one.
+// One device is never enough, since it may be the stolen one.
 func (v *vouching) mustered() (witnesses int, ok bool) {
-	e, sealers := &v.endorsement, len(v.r.ledger.Head().Vouchers().Keys)
-	signedElsewhere := sealers == 1 && len(v.signedSince(v.restoredAt())) > 0
-	partnered := sealers == 2 && len(v.witnesses()) > 0
+	e, set, heard := &v.endorsement, v.r.ledger.Head().Vouchers(), len(v.witnesses())
+	unwitnessed := heard == 0 && len(set.Keys)-len(v.keeper.Recovering(v.r.now.Boot)) < set.Q
+	signedElsewhere := unwitnessed && len(v.signedSince(v.restoredAt())) > 0
+	partnered := len(set.Keys) == 2 && heard > 0
 	m := v.keeper.Muster(signedElsewhere || partnered)
-	if signedElsewhere && m.Whole && m.Dated && m.Kept > max(m.Restored, 1) {
-		if entries := v.signedSince(v.restoredAt() + m.Lag); len(entries) > 0 {
-			e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
-			return 0, true
-		}
+	if m.Ahead {
+		return 1, e.given
 	}
-	return 1, e.given || partnered && m.Kept > 1 && !m.Ahead
+	if entries := v.datedBy(m); len(entries) > 0 {
+		e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
+		return 0, true
+	}
+	return 1, e.given || partnered && m.Kept > 1
+}
+
+// datedBy returns the entries that endorse the log by the devices' clocks.
+// Votes from before the start count only if every device has answered, and most have kept their disks.
+func (v *vouching) datedBy(m lease.Muster) []*chain.Node {
+	switch {
+	case m.Clocks < 2:
+		return nil
+	case m.Whole && m.Kept > max(m.Restored, 1):
+		return v.signedSince(v.restoredAt() + m.Lag)
+	}
+	return v.signedSince(v.endorsement.started + m.Lag)
 }
