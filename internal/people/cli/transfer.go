@@ -37,6 +37,9 @@ may be - for standard output. It holds no secret key, but it names every member.
 			if history {
 				what = api.History
 			}
+			if err := checkNotNewer(ctx, svc, args[0], history); err != nil {
+				return err
+			}
 			return svc.Stream(ctx, what, func(file io.Reader, size int) error {
 				err := a.writeBundle(args[0], file)
 				if err == nil && args[0] != "-" {
@@ -48,6 +51,30 @@ may be - for standard output. It holds no secret key, but it names every member.
 	}
 	cmd.Flags().BoolVar(&history, "history", false, "the whole log from genesis, which vouchers keep")
 	return cmd
+}
+
+// checkNotNewer refuses to replace an export that may be the only copy of some entries: with a history, or from a restored device.
+func checkNotNewer(ctx context.Context, svc api.Service, name string, history bool) error {
+	if info, err := os.Stat(name); name == "-" || err != nil || !info.Mode().IsRegular() {
+		return nil //nolint:nilerr // there is no export to lose
+	}
+	status, err := svc.Status(ctx)
+	if err != nil || !history && !status.Restored || !startsLike(name, isBundle) {
+		return err
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	old, _ := chain.DecodeSnapshot(data) // a damaged one holds nothing
+	if old.Log != status.Log || old.Checkpoint == nil || old.Checkpoint.Head == nil {
+		return nil
+	}
+	if position := old.Checkpoint.Head.Entry.Header.Position; position > status.Position {
+		return withNext(fmt.Errorf("%s holds the log up to position %d, and this device only up to %d", name, position, status.Position),
+			"import that file first, or choose another name")
+	}
+	return nil
 }
 
 func (a *app) writeBundle(name string, file io.Reader) error {
