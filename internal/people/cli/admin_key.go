@@ -107,6 +107,9 @@ every device at which you signed lately has been in touch.`,
 				}
 				return nil
 			})
+			if err == nil {
+				s.keepCheckpoint()
+			}
 			if kept != "" {
 				a.notef("The damaged record is kept as %s. Approve again whatever you had approved.", kept)
 			}

@@ -39,6 +39,9 @@ func (s *sitting) load(ctx context.Context) error {
 	if err == nil {
 		s.ledger, s.key.Verified, err = signer.Verify(b, s.key.Verified)
 	}
+	if err == nil {
+		s.accepted = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Past: b.Past}
+	}
 	s.loaded = time.Now()
 	return err
 }

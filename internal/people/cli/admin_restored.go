@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,32 @@ import (
 // mustAnswer returns how many of a set of sealers it takes to seal. A restored one may wait for more than a quorum.
 func mustAnswer(a *roster.Authority, restored []wire.Key) int {
 	return min(len(a.Sealers()), 1+seal.Witnesses(len(a.Sealers()), a.Q(), slices.ContainsFunc(restored, a.IsSealer)))
+}
+
+func (s *sitting) keepCheckpoint() {
+	if err := s.key.KeepCheckpoint(s.accepted.Log, s.ledger.Head().Header.Position, s.accepted.Encode); err != nil {
+		s.notef("WARNING: this key's copy of the log could not be saved: %s.", failureLine(err))
+	}
+}
+
+// returnCheckpoint gives a restored device the newer log that this key has seen.
+func (s *sitting) returnCheckpoint(ctx context.Context) error {
+	if !s.view.Behind() {
+		return nil
+	}
+	status, err := s.svc.Status(ctx)
+	if err != nil || !status.Restored {
+		return err
+	}
+	export, err := s.key.Checkpoint(s.log)
+	if export == nil {
+		return err
+	}
+	if _, err := s.svc.ImportFrom(ctx, bytes.NewReader(export)); err != nil {
+		return err
+	}
+	s.notef("This device was restored. It now has the newer log that this key had seen.")
+	return s.refresh(ctx)
 }
 
 // attending runs a command, and then answers a restored voucher that waits for the admins. The command may have had no new vote to cast.

@@ -37,6 +37,8 @@ type sitting struct {
 	log     wire.Hash
 	ledger  *chain.Ledger
 	loaded  time.Time
+	// accepted is the part of the ledger that is sealed.
+	accepted chain.Bundle
 	// view is a session for looking. Its record is a copy that is never stored.
 	view *signer.Session
 	// destroyed is the flag that destroyedFlag adds.
@@ -127,6 +129,9 @@ func (a *app) sit(ctx context.Context, svc api.Service, keyFile string) (*sittin
 	s := &sitting{app: a, svc: svc, keyFile: keyFile, key: key}
 	if err := s.refresh(ctx); err != nil {
 		return s, err
+	}
+	if err := s.returnCheckpoint(ctx); err != nil {
+		s.notef("WARNING: this key's copy of the log could not be imported: %s.", failureLine(err))
 	}
 	return s, s.awaitGrant(ctx)
 }
@@ -326,6 +331,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	} else if err != nil {
 		return result, outcome, s.unrecorded(ctx, result.Bundle, err)
 	}
+	defer s.keepCheckpoint() // which no removal waits for
 	s.view = session
 	s.noteAdopted(session)
 	if !result.Bundle.Empty() {
