@@ -142,8 +142,12 @@ func (v *vouching) reseats(n *chain.Node) bool {
 
 // unprovenWarnings says what a restored sealer waits for.
 func (v *vouching) unprovenWarnings() []string {
-	if !v.unprovenSealer() || v.endorsement.alone {
+	switch {
+	case !v.unprovenSealer(), v.endorsement.alone && len(v.keeper.Recovering(v.r.now.Boot)) < 2:
 		return nil
+	case v.endorsement.alone:
+		return []string{"the admins have vouched for this voucher, but other restored ones still wait; " +
+			"if those started after the signing, have a whole quorum sign one more change, such as 'qmesh rotate'"}
 	}
 	const sign = "a whole quorum of admins signs one new change at this device while it runs, such as 'qmesh rotate'; first switch on every device that may hold a newer log"
 	l := v.r.ledger

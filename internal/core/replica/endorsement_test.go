@@ -288,3 +288,24 @@ func TestOneOfTwoVouchersDoesNotProveTheOtherAlone(t *testing.T) {
 	m.isolate(g, gateways[1], kept)
 	m.await("a device that kept its disk has agreed", 10*time.Second, g.leased)
 }
+
+func TestRestoredVouchersThatStartLateFollowTheNextChange(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	gateways, _ := m.clinics(3, 1)
+	first := gateways[0]
+	m.isolate(first)
+	first.restore(first.disk.Backup())
+	signed := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	first.voteInTurn(signed, first.time().Wall, m.org.Admins[:5]...)
+	m.run(time.Minute, nil)
+	for _, g := range gateways[1:] {
+		g.restore(g.disk.Backup())
+	}
+	m.tamper = nil
+	m.link(first, gateways[1:]...)
+	if m.run(time.Minute, first.leased) || !strings.Contains(fmt.Sprint(first.VoucherWarnings(first.time())), "one more change") {
+		t.Fatalf("the others may have sealed more since, and leased is %t, with the warnings %q", first.leased(), first.VoucherWarnings(first.time()))
+	}
+	first.voteInTurn(chaintest.Child(signed, m.org.Add(newcomer("newer"))), first.time().Wall, m.org.Admins[:5]...)
+	m.await("all renew", time.Minute, every((*device).leased, gateways...))
+}

@@ -104,6 +104,8 @@ func (s *Session) spent(item Item) bool {
 		return false
 	case Intent(c) == Intent(roster.Change{Close: true}) && c.Base < s.Head.AdminsEntry().Position: // it leaves a later quorum open
 		return true
+	case item.Stage == Saved && Intent(c) == Intent(roster.Change{Secret: c.Secret}): // a restored voucher may need new votes
+		return true
 	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is reversed
 		return true
 	}
