@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
@@ -89,4 +90,30 @@ func TestAGatewayThatCrashesDoesNotForgetThatADeviceCameBack(t *testing.T) {
 	} else if !s.LastSeen.After(away.LastSeen) {
 		t.Errorf("its return is forgotten, and nothing says so: %+v", s)
 	}
+}
+
+func TestASilenceStartsAgainOnceAGatewayHasBeenOffItsLAN(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	m.Change("phone", "add", "unused", "--via", "gateway")
+	unseen := func() time.Duration {
+		var devices []api.Device
+		if json.Unmarshal([]byte(m.Gateway.Qmesh("devices", "--json", "--seen")), &devices) != nil || devices[1].Unseen == nil {
+			return -1
+		}
+		return time.Duration(*devices[1].Unseen) * time.Second
+	}
+	m.Gateway.Plug(ns.NewSwitch(t), "10.9.0.1/24")
+	var longest time.Duration
+	ns.Eventually(t, "a silence that is shorter than before", func() error {
+		now := unseen()
+		if now >= 0 && now < longest {
+			return nil
+		}
+		if longest < 3*time.Second && now >= 3*time.Second {
+			m.Gateway.Run("ip", "address", "flush", "to", "10.9.0.1/24")
+		}
+		longest = max(longest, now)
+		return fmt.Errorf("it is %v", now)
+	})
 }

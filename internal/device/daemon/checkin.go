@@ -13,7 +13,7 @@ import (
 // A check-in is its first byte and the sender's release. Its acknowledgement is one byte. The fourth release ignores both.
 const checkInByte, checkedInByte = 65, 66
 
-// A daemon checks in with its gateway once a day, and soon after it starts. While that goes unanswered it tries ever less often, down to retryCheckIn.
+// A daemon checks in with its gateway once a day, and soon after it starts or leaves a LAN. While that goes unanswered it tries ever less often, down to retryCheckIn.
 const checkInEvery, firstCheckIn, retryCheckIn = sightings.CheckInEvery, 2 * time.Second, 4 * time.Hour
 
 func (d *Daemon) release() string {
@@ -35,6 +35,9 @@ func (d *Daemon) checkIn() {
 				retry = firstCheckIn
 				timer.Reset(checkInEvery)
 			}
+		case <-d.lookout.moved:
+			retry = firstCheckIn
+			timer.Reset(rand.N(firstCheckIn))
 		case <-timer.C:
 			v := d.View()
 			if self, member := v.Member(v.Self); member && v.Leased(d.cfg.Clock.Now()) && !v.IsVoucher(v.Self) {

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/sightings"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 )
 
 const (
@@ -28,16 +30,21 @@ type lookout struct {
 	d            *Daemon
 	checkIns     chan *message
 	acknowledged chan wire.Key
+	// moved has this device check in, since it has left the LAN on which its gateway may expect to see it.
+	moved chan struct{}
 	// saves carries requests to save the book if that is due. Each is closed afterwards.
 	saves   chan chan struct{}
 	running sync.WaitGroup
 
 	mu   sync.Mutex
 	book *sightings.Book
+	// departures is the last reading of Mux.Departures.
+	departures uint64
 }
 
 func (d *Daemon) newLookout() *lookout {
 	l := &lookout{d: d, checkIns: make(chan *message, fleetBacklog), acknowledged: make(chan wire.Key, 1), saves: make(chan chan struct{})}
+	l.moved = make(chan struct{}, 1)
 	store.RemoveLeftovers(l.file())
 	saved, _ := os.ReadFile(l.file()) // without it, silences count from now
 	if l.book = sightings.Open(saved, d.cfg.Clock.Now().Boot); d.View().Restored {
@@ -62,6 +69,7 @@ func (l *lookout) run() {
 			return
 		case m := <-l.checkIns:
 			if l.note(string(m.body), m.from) {
+				l.place(m.from)
 				if unacknowledged[m.from] = true; gathered == nil {
 					gathered = time.After(shareSaveFor)
 				}
@@ -160,15 +168,45 @@ func (l *lookout) note(release string, keys ...wire.Key) bool {
 	return true
 }
 
+// place enters whether each of some members is on this device's LAN, if there is a route to tell by.
+func (l *lookout) place(keys ...wire.Key) {
+	for _, key := range keys {
+		m, member := l.d.View().Member(key)
+		if kind := l.d.mux.Route(key).Kind; member && kind != route.None {
+			l.mu.Lock()
+			l.book.Place(m, kind == route.LAN)
+			l.mu.Unlock()
+		}
+	}
+}
+
+// noteBreaks allows for a LAN that this device has left since the last look, and for an uplink that is down.
+func (l *lookout) noteBreaks() {
+	cutOff := l.d.mesh.Unheard() > 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if departures := l.d.mux.Departures(); departures != l.departures {
+		l.departures = departures
+		l.book.Interrupt()
+		wait.Signal(l.moved)
+	}
+	if cutOff {
+		l.book.CutOff()
+	}
+}
+
 // look is note for this device, those on its LAN, those that it has links to or traffic from, and its phones.
 func (l *lookout) look() bool {
 	d, v := l.d, l.d.View()
-	if !l.note(d.release(), v.Self) {
+	keeps := l.note(d.release(), v.Self)
+	l.noteBreaks()
+	if !keeps {
 		return false
 	}
 	present := d.mesh.Peers()
 	if around := d.around.Load(); around != nil {
 		present = slices.Concat(present, around.Nearby)
+		l.place(around.Nearby...)
 	}
 	for _, phone := range ownPhones(v) {
 		if d.tunnel.Sessions().Connected(phone.Key) {

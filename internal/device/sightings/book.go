@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -42,7 +43,8 @@ type Row struct {
 	// Seen is in Unix seconds by the vouchers' date, or 0 for never.
 	Seen int64
 	// Silence is how many seconds the gateway has looked without a break since then, or else since it began to expect the device.
-	// A break starts it again, since the device may have been used meanwhile.
+	// A break starts it again, since the device may have been used meanwhile. A Page leaves out
+	// its last CheckInEvery, unless the device was last on the gateway's LAN, where any use shows.
 	Silence uint32
 	Release string
 	// LostUntil, unless it is 0, is the date up to which a crash or a restore may have lost later sightings.
@@ -53,6 +55,8 @@ type Row struct {
 // is around that it may be seen again within Cover. A sighting which the saved book does not cover makes a save Due.
 type Book struct {
 	rows map[ID]*Row
+	// near holds the devices that were last on this LAN, and the gateway's phones. The others only check in.
+	near map[ID]bool
 	// counted is the reading of the running time up to which silences have been counted.
 	counted time.Duration
 	// date is that of the last Advance. covered has each row's LostUntil in the saved book.
@@ -67,17 +71,19 @@ type stored struct {
 	Version int   `cbor:"1,keyasint"`
 	Rows    []Row `cbor:"2,keyasint,omitempty"`
 	// Sum is a digest of Rows.
-	Sum wire.Hash `cbor:"3,keyasint"`
+	Sum  wire.Hash `cbor:"3,keyasint"`
+	Near []ID      `cbor:"4,keyasint,omitempty"`
 }
 
 // Open resumes what Encode returned. If that is missing or damaged the book starts empty, and so calls no device unseen.
 func Open(saved []byte, running time.Duration) *Book {
-	b := &Book{rows: map[ID]*Row{}, counted: running}
+	b := &Book{rows: map[ID]*Row{}, near: map[ID]bool{}, counted: running}
 	if s, err := wire.DecodeStored[stored]("sightings", saved, version); err == nil && s.Sum == wire.Digest("sightings/1", s.Rows) {
 		for i := range s.Rows {
 			s.Rows[i].Silence = 0
 			b.rows[s.Rows[i].ID] = &s.Rows[i]
 		}
+		maps.Copy(b.near, lists.Set(s.Near))
 	}
 	return b
 }
@@ -102,17 +108,17 @@ func (b *Book) Checkpoint() []byte {
 			b.covered[row.ID] = b.date + cover
 		}
 	}
-	return encode(rows)
+	return b.encode(rows)
 }
 
 // Encode returns the book for the disk as the gateway stops, or nil if it is empty.
-func (b *Book) Encode() []byte { return encode(b.after(0)) }
+func (b *Book) Encode() []byte { return b.encode(b.after(0)) }
 
-func encode(rows []Row) []byte {
+func (b *Book) encode(rows []Row) []byte {
 	if len(rows) == 0 {
 		return nil
 	}
-	return wire.Encode(stored{version, rows, wire.Digest("sightings/1", rows)})
+	return wire.Encode(stored{version, rows, wire.Digest("sightings/1", rows), slices.Sorted(maps.Keys(b.near))})
 }
 
 // Advance lengthens every silence, up to a reading of clock.Time.Boot and the date at that moment.
@@ -127,10 +133,36 @@ func (b *Book) Advance(running time.Duration, date time.Time) {
 		b.counted += elapsed
 		for _, row := range b.rows {
 			row.Silence += uint32(elapsed.Seconds())
-			if elapsed > longestStep {
-				row.Silence = 0
-			}
 		}
+		if elapsed > longestStep {
+			b.Interrupt()
+		}
+	}
+}
+
+// Interrupt starts every silence again, since the gateway could see nothing for a while.
+func (b *Book) Interrupt() {
+	for _, row := range b.rows {
+		row.Silence = 0
+	}
+}
+
+// CutOff starts again the silence of each device that is not near, since its check-in cannot arrive.
+func (b *Book) CutOff() {
+	for id, row := range b.rows {
+		if !b.near[id] {
+			row.Silence = 0
+		}
+	}
+}
+
+// Place notes whether a member is on this gateway's LAN.
+func (b *Book) Place(m *roster.Member, near bool) {
+	if id := IDOf(m); near {
+		b.near[id] = true
+	} else if b.near[id] {
+		delete(b.near, id)
+		b.due = true
 	}
 }
 
@@ -154,17 +186,32 @@ func (b *Book) Follow(d Duties, self wire.Key) {
 	for m := range d.v.Roster.Scan() {
 		if members[IDOf(m)] = true; slices.Contains(d.Gateways(m), self) {
 			b.row(IDOf(m))
+			if m.Phone() {
+				b.Place(m, true)
+			}
 		} else if row := b.rows[IDOf(m)]; row != nil { // it has had no reason to call here, should it become this gateway's
 			row.Silence = 0
 		}
 	}
 	maps.DeleteFunc(b.rows, func(id ID, _ *Row) bool { return !members[id] })
+	maps.DeleteFunc(b.near, func(id ID, _ bool) bool { return !members[id] })
 }
 
 func (b *Book) after(id ID) (rows []Row) {
 	for _, next := range slices.Sorted(maps.Keys(b.rows)) {
 		if next > id {
 			rows = append(rows, *b.rows[next])
+		}
+	}
+	return rows
+}
+
+// told is after, without the time in which a device's use need not have shown yet.
+func (b *Book) told(after ID) []Row {
+	rows := b.after(after)
+	for i, row := range rows {
+		if !b.near[row.ID] {
+			rows[i].Silence -= min(row.Silence, uint32(CheckInEvery.Seconds()))
 		}
 	}
 	return rows
@@ -197,7 +244,7 @@ func (p Page) message(scope wire.Scope, q Request) []byte {
 
 // Page answers a request.
 func (b *Book) Page(scope wire.Scope, gateway wire.Signer, q Request) (p Page, err error) {
-	rows := b.after(q.After)
+	rows := b.told(q.After)
 	p.Rows, p.More = rows[:min(len(rows), pageRows)], len(rows) > pageRows
 	p.Sig, err = gateway.Sign(p.message(scope, q))
 	return p, err

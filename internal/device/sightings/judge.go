@@ -105,7 +105,6 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 			return true
 		}
 		// Another site's voucher may hear only check-ins, and the fourth release sends none.
-		v.watchedFor(max(0, v.Unseen-CheckInEvery))
 		return v.Release != ""
 	})
 	return v

@@ -38,16 +38,22 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 	books[home].Saw(member("clinic-1-device-2"), start, "0.5")
 	books[hub].Saw(member("clinic-1-device-2"), start.Add(98*day), "")
 	books[hub].Saw(member("clinic-3-device-1"), start, "")
-	for key, b := range books { // each is off for 30 of 100 days
+	for key, b := range books {
+		for m := range org.Head.Roster.Members() {
+			if gateway, _ := org.Head.Roster.Member(key); gateway.Networks[0] == m.Networks[0] {
+				b.Place(m, true)
+			}
+		}
 		watch(b, 65*day)
-		books[key] = Open(b.Encode(), 0)
 	}
+	books[hub] = Open(books[hub].Encode(), 65*day) // it alone restarts
 	org.Append(org.Add(chaintest.Device{Name: "spare", Networks: []string{"clinic-1"}}))
 	rows := map[wire.Key][]Row{}
 	for key, b := range books {
 		b.Follow(duties(), key)
-		watch(b, 5*day)
-		rows[key] = b.after(0)
+		b.Place(member("spare"), key == home)
+		watch(b, 70*day)
+		rows[key] = b.told(0)
 	}
 	check := func(wants map[string]time.Duration) {
 		t.Helper()
@@ -62,8 +68,8 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 		}
 	}
 	check(map[string]time.Duration{
-		"clinic-1-device-1": 5 * day, "clinic-1-device-2": 2 * day, "clinic-1-device-3": 5 * day, "spare": 5 * day,
-		"clinic-3-device-1": 5 * day, "phone": 5 * day, "old-vendor": 0,
+		"clinic-1-device-1": 70 * day, "clinic-1-device-2": 2 * day, "clinic-1-device-3": 70 * day, "spare": 5 * day,
+		"clinic-2-device-2": 5 * day, "clinic-3-device-1": 70 * day, "phone": 70 * day, "old-vendor": 0,
 	})
 	delete(rows, org.Key("clinic-3-gateway"))
 	delete(rows, org.Key("clinic-2-device-1"))
@@ -78,9 +84,10 @@ func TestNoCrashOrRestoreMakesADeviceLookUnseen(t *testing.T) {
 	back := start.Add(70 * day)
 	last, now := back.Add(Cover/2), back.Add(Cover*3/4)
 	for _, witness := range []wire.Key{home, hub} {
-		saved := map[wire.Key][]byte{}
+		saved, running, unbroken := map[wire.Key][]byte{}, map[wire.Key]*Book{}, map[wire.Key]bool{}
 		for _, key := range []wire.Key{home, hub} {
 			b := Open(nil, 0)
+			running[key] = b
 			b.Follow(duties, key)
 			watch(b, 70*day)
 			if saved[key] = b.Checkpoint(); key == witness {
@@ -98,6 +105,9 @@ func TestNoCrashOrRestoreMakesADeviceLookUnseen(t *testing.T) {
 				b := Open(data, 0)
 				restart(b)
 				b.Advance(time.Minute, now.Add(-time.Minute))
+				if unbroken[key] {
+					b = running[key]
+				}
 				rows[key] = b.after(0)
 			}
 			return duties.Judge(rows, now)
@@ -111,27 +121,47 @@ func TestNoCrashOrRestoreMakesADeviceLookUnseen(t *testing.T) {
 		if v := crashed[forgotten]; v.OrLater || v.Unseen != time.Minute {
 			t.Errorf("a forgotten device is not counted from the restart: %+v", v)
 		}
+		if witness == home {
+			continue
+		}
+		unbroken[home] = true // so only the hub's saved book speaks for the laptop
+		crashed = judge(func(*Book) {})
+		if v := crashed[laptop.Key]; !v.OrLater || v.Unseen != time.Minute {
+			t.Errorf("a device that the hub may have seen: %+v", v)
+		}
+		if v := crashed[forgotten]; v.OrLater || v.Unseen < 70*day {
+			t.Errorf("a crash hides a forgotten device: %+v", v)
+		}
 	}
 }
 
 func TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen(t *testing.T) {
-	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: append(chaintest.Clinics(1, 2), chaintest.Device{Name: "far", Networks: []string{"annex"}})})
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: append(chaintest.Clinics(1, 3), chaintest.Device{Name: "far", Networks: []string{"annex"}})})
 	duties, gateway, b := DutiesIn(&view.View{Roster: org.Head.Roster}), org.Key("clinic-1-gateway"), Open(nil, 0)
 	for m := range org.Head.Roster.Members() {
 		b.Saw(m, start, "0.5")
+		b.Place(m, m.Name != "far")
 	}
+	roamer, _ := org.Head.Roster.ByName("clinic-1-device-2")
+	b.Place(roamer, false)
 	check := func(name string, at, want time.Duration) {
 		t.Helper()
 		b.Advance(at, start.Add(at))
-		if v := duties.Judge(map[wire.Key][]Row{gateway: b.after(0)}, start.Add(at))[org.Key(name)]; v.Unseen != want || !v.OrLater {
+		if v := duties.Judge(map[wire.Key][]Row{gateway: b.told(0)}, start.Add(at))[org.Key(name)]; v.Unseen != want || !v.OrLater {
 			t.Errorf("%s after %v: %+v", name, at, v)
 		}
 	}
 	watch(b, day/2)
 	check("far", day/2, 0) // its next check-in is not due
+	check(roamer.Name, day/2, 0)
 	watch(b, 3*day)
 	check("far", 3*day, 2*day)
+	b.CutOff()
+	check("far", 3*day, 0)
 	check("clinic-1-device-1", 4*day, 0) // the gateway slept
+	watch(b, 5*day)
+	b.CutOff()
+	check("clinic-1-device-1", 5*day, day)
 }
 
 func TestAPageAnswersOneRequestAndADamagedBookIsEmpty(t *testing.T) {

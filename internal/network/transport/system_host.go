@@ -44,12 +44,21 @@ func (h *hostState) isLocal(addr netip.Addr) bool {
 	return !addr.IsGlobalUnicast() || slices.ContainsFunc(h.prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
+// left reports whether the host is no longer on one of its earlier IPv4 LANs.
+func (h *hostState) left(earlier *hostState) bool {
+	return slices.ContainsFunc(earlier.prefixes, func(p netip.Prefix) bool {
+		return p.Addr().Is4() && !p.IsSingleIP() && !slices.Contains(h.prefixes, p)
+	})
+}
+
 // A hostWatch follows the host's links and routes, and passes on only the changes to links that are ours.
 // A physical link is ours. A virtual one becomes so when it is a way out, or when a device is heard on it.
 type hostWatch struct {
 	state   atomic.Pointer[hostState]
 	dials   *dialler
 	monitor netmon.Monitor
+	// departures is what Mux.Departures returns.
+	departures atomic.Uint64
 
 	// mu keeps scans, and the news of them, in order.
 	mu       sync.Mutex
@@ -64,6 +73,14 @@ func (m *Mux) HostMonitor() *netmon.Monitor {
 		return &n.host.monitor
 	}
 	return nil
+}
+
+// Departures counts the times that the machine has left an IPv4 LAN, as when its cable is pulled.
+func (m *Mux) Departures() uint64 {
+	if n, ok := m.config.Network.(*system); ok {
+		return n.host.departures.Load()
+	}
+	return 0
 }
 
 func (w *hostWatch) now() *hostState { return w.state.Load() }
@@ -97,6 +114,9 @@ func (w *hostWatch) scan(moved func()) (ok bool) {
 	}
 	old, next := w.now(), w.describe(links)
 	w.state.Store(next)
+	if next.left(old) {
+		w.departures.Add(1)
+	}
 	w.dials.follow(next.waysOut != old.waysOut)
 	if next.waysOut != old.waysOut || !slices.Equal(next.prefixes, old.prefixes) {
 		w.scanned(next.prefixes)
