@@ -164,6 +164,9 @@ func (r *Replica) note(l *link, s summary) error {
 	}
 	l.followed = s.Follow || r.now.Boot < l.limitedUntil
 	wasAhead, held := r.ahead(l), r.holdings()
+	if s.Length > l.length && l.length < r.length() {
+		r.v.repeatReports(l)
+	}
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {
 		if len(l.missing) < maxMissing && !held.has(it) && it != abridgedItem && it != bulkItem {

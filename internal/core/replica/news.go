@@ -74,6 +74,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		if anyOrder(b, isLong) {
 			r.offerOnLinks(u.Body, from)
 		}
+		r.handIn(u)
 		r.beginQuiet()
 	}
 	if anyOrder(news.Fresh, isLong) || anyOrder(news.Urgent, isLong) {
@@ -258,4 +259,16 @@ func (r *Replica) isBarred(key wire.Key) bool {
 func (r *Replica) known(key wire.Key) bool {
 	v := r.standing()
 	return v.Known(key)
+}
+
+// handIn sends what a computer with a pass has made urgent over its links, ahead of the entry. Members take no datagram of a stranger's.
+func (r *Replica) handIn(u Urgent) {
+	if u.From != r.self || r.known(r.self) {
+		return
+	}
+	for _, l := range r.links {
+		if l.admitted {
+			r.send(l.peer, u.Body)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
@@ -109,7 +110,7 @@ func TestAComputerWithAPassHearsAndDismissesReports(t *testing.T) {
 	}
 	desk.Present(desk.time(), pass)
 	desk.drain()
-	m.await("the earlier report", 10*time.Second, every(holding(1), desk))
+	m.await("the earlier report", time.Second, every(holding(1), desk))
 	g.mustReport(laptop(1, 2))
 	m.await("a new report", time.Second, every(holding(2), desk))
 	if err := desk.Reports(desk.time(), func(b *reports.Book) error { return b.Receive(desk.key, m.dismissal("admin1", earlier)) }); err != nil {
@@ -119,5 +120,29 @@ func TestAComputerWithAPassHearsAndDismissesReports(t *testing.T) {
 	m.await("the dismissal", time.Second, every(holding(1), g, desk))
 	if err := g.Receive(g.time(), desk.key, replica.VoucherMessage{Ahead: true}.Frame()); !errors.Is(err, wire.ErrStranger) {
 		t.Errorf("another of the vouchers' messages gave %v", err)
+	}
+}
+
+func TestAComputerWithAPassHandsInTheCertificateThatItCompletes(t *testing.T) {
+	m := newMeshIn(t, 4, 1, 3)
+	g, desk, keys := m.start(gateway(1)), m.empty("desk"), []wire.Key{m.org.Key(laptop(1, 1))}
+	m.link(g, desk)
+	pass, err := replica.SignPass(m.org.Scope, m.org.Admins[0], desk.key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	desk.Present(desk.time(), pass)
+	desk.drain()
+	m.await("the log", time.Second, desk.atHead)
+	decided := m.org.Removal(keys, m.org.Admins[:5]...)
+	if _, err := desk.Import(desk.time(), decided.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range desk.Drain().Sends { // its urgent datagrams reach no member
+		_ = g.Receive(g.time(), desk.key, s.Body)
+	}
+	g.drain()
+	if d, err := account.ReadDecision(g.Replica, keys[0]); err != nil || d.Certificate.ID() != decided.Removals[0].ID() {
+		t.Fatalf("the gateway notes %+v, %v", d, err)
 	}
 }

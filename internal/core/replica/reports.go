@@ -59,6 +59,14 @@ func (v *vouching) reportFacts() reports.Facts {
 	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Outdated: v.r.Outdated(), Length: v.r.length(), Past: l.Predecessors()}
 }
 
+// repeatReports has the open reports sent again to a computer with a pass, which refused those that came ahead of the log.
+func (v *vouching) repeatReports(l *link) {
+	if v.book != nil && l.member && !l.admitted {
+		v.book.LinkUp(l.peer)
+		v.soon()
+	}
+}
+
 // orderPatience is how long after a start a bar whose order was lost waits for another device to bring that.
 const orderPatience = 20 * time.Second
 
