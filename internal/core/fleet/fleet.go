@@ -31,6 +31,8 @@ type Surroundings struct {
 	Hubs []wire.Key
 	// Lost is set while the device is out of touch with the main part of the mesh.
 	Lost bool
+	// Departures counts the times that the device has left a LAN.
+	Departures uint64
 }
 
 // A Send is a datagram for a peer's Receive.
@@ -71,6 +73,7 @@ type Node struct {
 	// leaseLength has been the log's since leaseSince.
 	leaseLength, leaseSince time.Duration
 
+	whereabouts
 	speaking
 	table
 	watch
@@ -106,12 +109,14 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 	if stoodStill := now-n.tickedAt > n.round; stoodStill {
 		n.doubtedAt, n.touchedAt = now, now
 	}
+	n.noteTravel(around)
 	n.tickedAt = now
 	self, member := v.Member(v.Self)
 	if !member {
 		return n.out, n.tick()
 	}
 	voucher := v.IsVoucher(v.Self)
+	n.onSite = n.onSite || voucher || n.recognisesSite(self, around.Nearby)
 	if !voucher && !n.leads(self, around) {
 		n.ledAt = now
 	}
@@ -128,12 +133,6 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 	}
 	n.pingDarkSites()
 	return n.out, n.tick()
-}
-
-// leads reports whether this device is first on a LAN that it shares with others of its network, and with no gateway.
-// A laptop that is away by itself says nothing, or it would hide that its clinic is dark.
-func (n *Node) leads(self *roster.Member, around Surroundings) bool {
-	return len(around.Sources) > 0 && len(lists.Among(around.Sources, around.Nearby)) == 0 && n.atHome(self, around.Nearby) > 0
 }
 
 // atHome counts the keys that share a member's home network.
