@@ -36,6 +36,8 @@ type site struct {
 	dark, told bool
 	// paired means that it has a standby that is no voucher, and which therefore always stands in.
 	paired bool
+	// awaited means that a stand-in alone spoke for it in an earlier run, and had fallen silent.
+	awaited bool
 }
 
 type speaker struct {
@@ -143,7 +145,7 @@ func (n *Node) best(s *site) (best *speaker) {
 		case sp.voucher() && !n.late(sp):
 			return sp
 		case best != nil && !best.known && n.bygone(s, sp):
-		case best == nil && (sp.voucher() || sp.known), best != nil && sp.heardAfter(best):
+		case best == nil && (sp.voucher() || sp.known || s.awaited), best != nil && sp.heardAfter(best):
 			best = sp
 		}
 	}

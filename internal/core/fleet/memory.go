@@ -50,16 +50,16 @@ func (last silentSpeaker) restore(sp *speaker, asOf time.Duration) {
 	sp.known, sp.heard, sp.lease, sp.grace = last.Known, asOf-last.Silence, last.Lease, last.Grace
 }
 
-// Recall gives a new Node a Memory of some age. It takes none that is older than a site needs to go dark,
-// since one may have come back meanwhile, and renewed its leases unseen.
+// Recall gives a new Node a Memory of some age. From one that is older than a site needs to go dark it takes
+// no times, since the site may have come back meanwhile, and renewed its leases unseen.
 func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Duration) {
-	if n.begin(now, v); age < 0 || age > n.darkAfter() {
-		return
-	}
+	n.begin(now, v)
+	fresh := 0 <= age && age <= n.darkAfter()
 	n.list()
 	for _, s := range n.sites {
 		was, silent := m[s.network]
-		if !silent {
+		s.awaited = len(was.Speakers) == 1
+		if !silent || !fresh {
 			continue
 		}
 		if s.dark, s.listedAt = was.Dark, now-age-was.Listened; s.dark {
