@@ -131,9 +131,8 @@ func TestANetworkThatLosesItsOnlySpeakerHasNoHealth(t *testing.T) {
 	w.want(w.gateways, old, "")
 }
 
-func TestAStandbyThatIsNoVoucherSpeaksForItsSite(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 7)
+func pairedWorld(t *testing.T) (w *world, gateway, standby *device) {
+	w = newWorld(t, 7)
 	gateway, standby, lan := w.gateways[6], w.laptops[12], []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
 	for _, c := range []roster.Change{
 		{Format: roster.LatestFormat},
@@ -145,6 +144,25 @@ func TestAStandbyThatIsNoVoucherSpeaksForItsSite(t *testing.T) {
 			t.Fatal(problems)
 		}
 	}
+	return w, gateway, standby
+}
+
+func TestAStandbyThatNeverSpokeIsNotCalledSilentAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	w, gateway, standby := pairedWorld(t)
+	pc := w.laptops[13]
+	w.run(3 * time.Minute)
+	gateway.off, pc.off, pc.around.Sources, pc.around.Nearby = true, false, w.hubs[:1], []wire.Key{standby.key}
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, Degraded)
+	gateway.off, pc.around.Sources = false, nil
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, OK)
+}
+
+func TestAStandbyThatIsNoVoucherSpeaksForItsSite(t *testing.T) {
+	t.Parallel()
+	w, gateway, standby := pairedWorld(t)
 	standby.off = false
 	w.run(3 * time.Minute)
 	w.want(w.gateways, gateway, OK)

@@ -36,6 +36,10 @@ type site struct {
 	dark, told bool
 	// paired means that it has a standby that is no voucher, and which therefore always stands in.
 	paired bool
+	// apartAt is when it was last heard by only one of a voucher and a stand-in, or by neither.
+	// standbySpeaks is set once both have spoken for longer than any other stand-in takes to give way.
+	apartAt       time.Duration
+	standbySpeaks bool
 	// awaited means that a stand-in alone spoke for it in an earlier run, and had fallen silent.
 	awaited bool
 }
@@ -202,9 +206,22 @@ func (n *Node) listen() (mostLate bool) {
 				}
 			}
 		}
+		n.listenForStandby(s)
 	}
 	return 2*late > vouchers
 }
+
+func (n *Node) listenForStandby(s *site) {
+	gatewayHeard := slices.ContainsFunc(s.speakers, func(sp *speaker) bool { return sp.voucher() && !n.late(sp) })
+	if !gatewayHeard || n.late(s.standIn()) || s.apartAt == 0 {
+		s.apartAt = n.now
+	}
+	if n.now-s.apartAt > n.darkAfter()+n.round {
+		s.standbySpeaks = true
+	}
+}
+
+func (s *site) standIn() *speaker { return s.speakers[len(s.speakers)-1] }
 
 // judge raises one alert for each site that goes dark, or one in all if this voucher is what is cut off.
 func (n *Node) judge(lost bool) {

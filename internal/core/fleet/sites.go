@@ -73,7 +73,6 @@ func (n *Node) Sites(now time.Duration, v *view.View) (sites map[string]Site, cu
 
 func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bool) {
 	gone := func(sp *speaker) bool { return n.view.IsVoucher(sp.key) && n.silence(s, sp) > n.darkAfter() }
-	standIn := s.speakers[len(s.speakers)-1]
 	switch left := n.leaseLeft(s, best); {
 	case s.dark && left == 0:
 		return Lapsed, "silent for longer than its leases", true
@@ -93,7 +92,7 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 		return Lapsed, "answers, but has no lease", true
 	case slices.ContainsFunc(s.speakers, gone):
 		return Degraded, "a gateway is not answering", n.now-n.doubtedAt > n.patience()
-	case s.paired && standIn.known && n.silence(s, standIn) > n.darkAfter(): // an earlier release's standby never spoke
+	case s.paired && s.standbySpeaks && n.silence(s, s.standIn()) > n.darkAfter(): // an earlier release's standby speaks only in an outage
 		return Degraded, "its standby is not answering", false
 	case 4*left <= 3*n.authority().Lease:
 		return Degraded, "is not renewing its leases", false
