@@ -22,6 +22,8 @@ type watch struct {
 	doubtedAt, touchedAt time.Duration
 	// touched is set once they have not, and cutOff once this voucher has said that it is.
 	touched, cutOff bool
+	// touchedBefore is touched for the earlier runs.
+	touchedBefore bool
 }
 
 type site struct {
@@ -40,7 +42,7 @@ type site struct {
 	// standbySpeaks is set once both have spoken for longer than any other stand-in takes to give way.
 	apartAt       time.Duration
 	standbySpeaks bool
-	// awaited means that a stand-in alone spoke for it in an earlier run, and had fallen silent.
+	// awaited means that a stand-in alone spoke for it in an earlier run.
 	awaited bool
 }
 
@@ -92,7 +94,7 @@ func (n *Node) list() {
 					s.listedAt = n.now
 				}
 			}
-			s.speakers = slices.Insert(s.speakers, 0, sp)
+			s.speakers, s.awaited = slices.Insert(s.speakers, 0, sp), false
 			if standby, ok := n.listed.Standby(key); ok && !n.view.IsVoucher(standby.Key) {
 				now[standby.Networks[0]].paired = true
 			}
@@ -230,8 +232,7 @@ func (n *Node) judge(lost bool) {
 	mostLate := n.listen()
 	if mostLate {
 		n.doubtedAt = n.now
-		// One that has never heard most of the others, and has news from them, is among the first to be started.
-		if !n.cutOff && n.now-n.touchedAt > 2*n.round && (n.touched || lost) {
+		if !n.cutOff && n.missesMost(lost) {
 			n.cutOff = true
 			n.alert(view.SiteDark, self.Networks[0], "cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")
 		}
@@ -250,6 +251,15 @@ func (n *Node) judge(lost bool) {
 		}
 	}
 	n.endAlarms(self.Networks[0], mostLate)
+}
+
+// missesMost reports whether most vouchers have been late for long enough to say so.
+// One that has never heard most of the others, and has news from them, is among the first to be started.
+func (n *Node) missesMost(lost bool) bool {
+	if n.touched || lost {
+		return n.now-n.touchedAt > 2*n.round
+	}
+	return n.touchedBefore && n.now-n.touchedAt > n.darkAfter()
 }
 
 // overdue gives whoever takes over from a voucher that was in touch as long to be heard as any speaker has.

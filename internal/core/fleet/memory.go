@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"qmesh/internal/core/view"
@@ -50,16 +51,16 @@ func (last silentSpeaker) restore(sp *speaker, asOf time.Duration) {
 	sp.known, sp.heard, sp.lease, sp.grace = last.Known, asOf-last.Silence, last.Lease, last.Grace
 }
 
-// Recall gives a new Node a Memory of some age. From one that is older than a site needs to go dark it takes
-// no times, since the site may have come back meanwhile, and renewed its leases unseen.
+// Recall gives a new Node a Memory of some age. It takes none that is older than a site needs to go dark,
+// since one may have come back meanwhile, and renewed its leases unseen.
 func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Duration) {
-	n.begin(now, v)
-	fresh := 0 <= age && age <= n.darkAfter()
+	if n.begin(now, v); age < 0 || age > n.darkAfter() {
+		return
+	}
 	n.list()
 	for _, s := range n.sites {
 		was, silent := m[s.network]
-		s.awaited = len(was.Speakers) == 1
-		if !silent || !fresh {
+		if !silent {
 			continue
 		}
 		if s.dark, s.listedAt = was.Dark, now-age-was.Listened; s.dark {
@@ -73,5 +74,34 @@ func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Durati
 				s.listedAt = now
 			}
 		}
+	}
+}
+
+// Expectations say whom a voucher has heard, so that it misses them after a restart, however long it was off.
+type Expectations struct {
+	// Vouchers is set if it has heard most of the others.
+	Vouchers bool `cbor:"1,keyasint,omitzero"`
+	// StandIns lists the sites with no voucher for which a device has spoken.
+	StandIns []string `cbor:"2,keyasint,omitempty"`
+}
+
+// Expectations returns them as of the last Tick. They seldom change.
+func (n *Node) Expectations() Expectations {
+	e := Expectations{Vouchers: n.touched || n.touchedBefore}
+	for _, s := range n.sites {
+		if len(s.speakers) == 1 && n.best(s) != nil {
+			e.StandIns = append(e.StandIns, s.network)
+		}
+	}
+	return e
+}
+
+// Expect gives a new Node an earlier run's Expectations.
+func (n *Node) Expect(now time.Duration, v *view.View, e Expectations) {
+	n.begin(now, v)
+	n.list()
+	n.touchedBefore = e.Vouchers
+	for _, s := range n.sites {
+		s.awaited = slices.Contains(e.StandIns, s.network)
 	}
 }

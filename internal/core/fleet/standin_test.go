@@ -26,9 +26,9 @@ func TestTwoLaptopsSpeakForTheirSiteOnlyWhileTheyAreThere(t *testing.T) {
 	w.want(w.gateways, gateway, Dark, "site-dark site6")
 }
 
-func TestALaptopAtHomeDoesNotEndTheAlarmOfAVoucherThatWasOff(t *testing.T) {
-	t.Parallel()
-	w := settled(t, 4)
+// withoutGateway returns a world in which one laptop speaks for the site of a gateway that is gone.
+func withoutGateway(t *testing.T) (w *world, gone, first *device) {
+	w = settled(t, 4)
 	gone, first, second := w.gateways[3], w.laptops[6], w.laptops[7]
 	first.off, first.around.Sources, first.around.Nearby = false, w.hubs[:1], []wire.Key{second.key}
 	gone.off = true
@@ -37,16 +37,43 @@ func TestALaptopAtHomeDoesNotEndTheAlarmOfAVoucherThatWasOff(t *testing.T) {
 		w.restart(g)
 	}
 	w.run(2 * promise)
+	return w, gone, first
+}
+
+// reboot restarts a voucher with what it has stored, which is by then of some age.
+func (w *world) reboot(d *device, age time.Duration) {
+	m, _ := d.Remember()
+	alarms, expected := d.Alarms(), d.Expectations()
+	w.restart(d)
+	d.Inherit(alarms...)
+	d.Expect(w.now, w.viewOf(d), expected)
+	d.Recall(w.now, w.viewOf(d), m, age)
+}
+
+func TestAVoucherThatRebootsMissesThoseWhoStayOff(t *testing.T) {
+	t.Parallel()
+	w, gone, first := withoutGateway(t)
+	first.off = true
+	for _, g := range w.gateways[:3] {
+		w.reboot(g, time.Second)
+	}
+	w.run(promise + longestRound)
+	w.want(w.gateways, gone, Dark, "site-dark site3")
+	w.gateways[1].off, w.gateways[2].off = true, true
+	w.reboot(w.gateways[0], time.Second)
+	w.run(promise + longestRound)
+	w.want(w.gateways, w.gateways[1], Dark, "site-dark site0")
+}
+
+func TestALaptopAtHomeDoesNotEndTheAlarmOfAVoucherThatWasOff(t *testing.T) {
+	t.Parallel()
+	w, gone, first := withoutGateway(t)
 	first.around.Nearby = nil // it has gone home, and the site is dark
 	w.run(2 * promise)
 	for range 3 {
 		w.want(w.gateways, gone, Dark, "site-dark site3")
 		for _, g := range w.gateways[:3] {
-			m, _ := g.Remember()
-			alarms := g.Alarms()
-			w.restart(g)
-			g.Inherit(alarms...)
-			g.Recall(w.now, w.viewOf(g), m, time.Hour)
+			w.reboot(g, time.Hour)
 		}
 		w.run(2 * promise)
 	}

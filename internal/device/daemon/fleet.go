@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"maps"
@@ -24,7 +25,9 @@ type fleetWatch struct {
 	mu     sync.Mutex
 	node   *fleet.Node
 	around fleet.Surroundings
-	inbox  chan *message
+	// expected is the encoding of the expectations that are on disk.
+	expected []byte
+	inbox    chan *message
 	// rememberAt is when the node's memory is next stored, and stored is set while the database holds one.
 	rememberAt time.Duration
 	stored     bool
@@ -99,6 +102,7 @@ type silentSites struct {
 }
 
 func (d *Daemon) recallSites() {
+	d.recallExpectations()
 	data, _ := d.db.Get(silentSitesKey) // without it, a silent site's leases are bounded from now
 	last, err := wire.DecodeStored[silentSites](silentSitesKey, data, silentSitesVersion)
 	d.fleet.mu.Lock()
@@ -115,6 +119,7 @@ func (d *Daemon) rememberSites() {
 	if now.Boot < f.rememberAt {
 		return
 	}
+	d.rememberExpectations()
 	sites, again := f.node.Remember()
 	if len(sites) > 0 {
 		d.db.Keep(store.Batch{silentSitesKey: wire.Encode(silentSites{silentSitesVersion, now.Wall.UnixMilli(), sites})})
@@ -122,6 +127,32 @@ func (d *Daemon) rememberSites() {
 		d.db.Keep(store.Batch{silentSitesKey: nil})
 	}
 	f.rememberAt, f.stored = now.Boot+again, len(sites) > 0
+}
+
+const expectationsKey, expectationsVersion = "fleet/expected", 1
+
+type expectations struct {
+	Version int                `cbor:"1,keyasint"`
+	Of      fleet.Expectations `cbor:"2,keyasint"`
+}
+
+func (d *Daemon) recallExpectations() {
+	data, _ := d.db.Get(expectationsKey) // there may be none
+	last, err := wire.DecodeStored[expectations](expectationsKey, data, expectationsVersion)
+	d.fleet.mu.Lock()
+	defer d.fleet.mu.Unlock()
+	d.fleet.expected = wire.Encode(expectations{expectationsVersion, last.Of})
+	if err == nil {
+		d.fleet.node.Expect(d.cfg.Clock.Now().Boot, d.View(), last.Of)
+	}
+}
+
+// rememberExpectations writes only a change. It needs the fleet's lock.
+func (d *Daemon) rememberExpectations() {
+	if data := wire.Encode(expectations{expectationsVersion, d.fleet.node.Expectations()}); !bytes.Equal(data, d.fleet.expected) {
+		d.fleet.expected = data
+		d.db.Keep(store.Batch{expectationsKey: data})
+	}
 }
 
 const alarmsKey, alarmsVersion = "fleet/alarms", 1
