@@ -106,7 +106,13 @@ func (s *Signer) removesApart(key wire.Key, c *roster.Change) bool {
 		narrower := a.Change.OnlyRemoves() && !remnant && len(lists.Without(c.Remove, a.Change.Remove)) > 0
 		return slices.Contains(a.Change.Remove, key) && (narrower || !c.OnlyRemoves())
 	}
-	return slices.ContainsFunc(s.Record.Approved, apart) || !c.OnlyRemoves() && slices.Contains(s.backersApart(key, c.ID()), s.Self)
+	if slices.ContainsFunc(s.Record.Approved, apart) {
+		return true
+	}
+	// A vote stands in for an approval that the record has lost, unless the tool cast it unasked, for c's sake.
+	id := c.ID()
+	backed := slices.Contains(slices.Concat(s.Signers(id), s.Ledger.Willing(id)), s.Self)
+	return !c.OnlyRemoves() && !backed && slices.Contains(s.backersApart(key, id), s.Self)
 }
 
 // backersApart returns the admins who back a held change that removes a key, other than one.
