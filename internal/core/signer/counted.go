@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -60,8 +61,13 @@ func (s *Session) announce(keys []wire.Key) (lines []string) {
 }
 
 // StillCounts says that signatures on an item count although it does not wait, or is empty if none does.
-func (b *board) StillCounts(item Item) string {
-	signed := lists.Filter(b.Ledger.RemovalsOf(item.CutsOff(b.Ledger)), func(r chain.Removal) bool { return len(r.Signers) > 0 })
+// It leaves out a device whose removal waits as another item.
+func (s *Session) StillCounts(item Item) string {
+	return s.stillCounts(item, removedBy(s.Survey().Waiting))
+}
+
+func (b *board) stillCounts(item Item, shown map[wire.Key]bool) string {
+	signed := lists.Filter(b.Ledger.RemovalsOf(item.CutsOff(b.Ledger)), func(r chain.Removal) bool { return len(r.Signers) > 0 && !shown[r.Key] })
 	if len(signed) == 0 {
 		return ""
 	}
@@ -72,18 +78,20 @@ func (b *board) StillCounts(item Item) string {
 
 // leftovers is StillCounts for the removals that no waiting item shows.
 func (b *board) leftovers(sit Situation) (notes []string) {
-	shown := map[wire.Key]bool{}
-	for i, item := range slices.Concat(sit.Waiting, sit.Abandoned) {
-		hidden := false
-		for _, key := range item.Change().Remove {
-			hidden, shown[key] = hidden || !shown[key], true
-		}
-		if !hidden || i < len(sit.Waiting) {
-			continue
-		}
-		if note := b.StillCounts(item); note != "" {
+	shown := removedBy(sit.Waiting)
+	for _, item := range sit.Abandoned {
+		if note := b.stillCounts(item, shown); note != "" {
 			notes = append(notes, note)
+			maps.Copy(shown, lists.Set(item.Change().Remove))
 		}
 	}
 	return notes
+}
+
+func removedBy(items []Item) map[wire.Key]bool {
+	keys := map[wire.Key]bool{}
+	for _, item := range items {
+		maps.Copy(keys, lists.Set(item.Change().Remove))
+	}
+	return keys
 }

@@ -1,7 +1,12 @@
 package signer_test
 
 import (
+	"slices"
 	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 func TestRejectingAReplacementTakesBackItsRemovalBesideAnothers(t *testing.T) {
@@ -11,5 +16,33 @@ func TestRejectingAReplacementTakesBackItsRemovalBesideAnothers(t *testing.T) {
 	w.reject(removal, 1)
 	if w.reject(swap, 2, 3, 4); len(w.mesh.Removals()) > 0 {
 		t.Fatalf("%d signatures still count", len(w.mesh.Removals()[0].Signers))
+	}
+}
+
+const thief, mislaid = "clinic-2-device-2", "clinic-3-device-2"
+
+func twoMissing(t *testing.T) (w *world, both roster.Change) {
+	w = newWorld(t, 9, 0)
+	w.quarantine(thief, mislaid)
+	return w, roster.Change{Remove: []wire.Key{w.org.Key(thief), w.org.Key(mislaid)}}
+}
+
+func (w *world) callOff(admin int, device string) {
+	s := w.begin(admin, w.mesh)
+	alarm, _ := s.FalseAlarm(w.org.Key(device))
+	s.Reject(alarm)
+	w.must(w.finish(s, w.mesh, signer.Options{}))
+}
+
+func (w *world) onlyTheThief(suspended []wire.Key) bool {
+	return slices.Equal(suspended, []wire.Key{w.org.Key(thief)})
+}
+
+func TestWhatIsLeftOfAListIsNotCalledRejected(t *testing.T) {
+	w, both := twoMissing(t)
+	w.propose(1, w.mesh, both)
+	w.callOff(1, mislaid)
+	if sit := signer.Survey(w.mesh); len(sit.Notes) > 0 || len(sit.Waiting) != 1 || !w.onlyTheThief(w.mesh.Suspended()) {
+		t.Errorf("%d changes wait, and the survey says %q", len(sit.Waiting), sit.Notes)
 	}
 }
