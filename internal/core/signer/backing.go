@@ -34,7 +34,18 @@ func (b *board) refused(c *named) bool {
 	if !c.removal {
 		return b.TurnedDown(c.id)
 	}
-	return b.opposed(c, func(words []chain.Withdrawal) bool { return len(words) >= b.Head.Roster.Authority().K })
+	quorum := b.Head.Roster.Authority().K
+	enough := func(words []chain.Withdrawal) bool { return len(words) >= quorum }
+	if len(c.Remove) == 1 || len(b.Rejecters(c.Change, c.id)) < quorum {
+		return b.opposed(c, enough)
+	}
+	// Its rejecters have said nothing of the keys that other changes remove too.
+	apart := b.ListedApart(c.Change)
+	own := roster.Change{Base: c.Base, Remove: lists.Filter(c.Remove, func(key wire.Key) bool { return !apart[key] })}
+	if len(own.Remove) == 0 {
+		return b.TurnedDown(c.id)
+	}
+	return b.opposed(&named{Change: &own}, enough)
 }
 
 // opposed reports whether enough words reject each signature on a removal.

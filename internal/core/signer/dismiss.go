@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"cmp"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -40,10 +42,25 @@ func (s *Session) spared(key wire.Key) bool {
 	return s.Ledger.Withdrew(s.rules.Self, key) || dismissed && !s.rules.Doomed(key)
 }
 
-// Clears returns the devices whose reports are false alarms if the item is rejected. A replacement may be wrong though the old device is stolen.
+// Clears returns the devices whose reports are false alarms if the item is rejected. A replacement may be wrong though the old device is stolen,
+// and so may a list, though one device on it is.
 func (i Item) Clears() []wire.Key {
 	if c := i.Change(); c.OnlyRemoves() {
-		return c.Remove
+		return slices.DeleteFunc(slices.Clone(c.Remove), func(key wire.Key) bool { return lists.Has(i.elsewhere, key) })
 	}
 	return nil
+}
+
+func markShorterRemovals(waiting []Item) {
+	shortest := map[wire.Key]int{}
+	for _, item := range waiting {
+		keys := item.Change().Remove
+		for _, key := range keys {
+			shortest[key] = min(cmp.Or(shortest[key], len(keys)), len(keys))
+		}
+	}
+	for i := range waiting {
+		keys := waiting[i].Change().Remove
+		waiting[i].elsewhere = lists.SortedSet(lists.Filter(keys, func(key wire.Key) bool { return shortest[key] < len(keys) }))
+	}
 }

@@ -46,3 +46,17 @@ func TestWhatIsLeftOfAListIsNotCalledRejected(t *testing.T) {
 		t.Errorf("%d changes wait, and the survey says %q", len(sit.Waiting), sit.Notes)
 	}
 }
+
+func TestRejectingAWrongListLeavesTheRightRemovalBe(t *testing.T) {
+	w, both := twoMissing(t)
+	right, wrong := w.propose(1, w.mesh, w.remove(thief)), w.propose(2, w.mesh, both)
+	if slices.Contains(w.item(wrong).Clears(), w.org.Key(thief)) {
+		t.Error("rejecting the list would dismiss the theft's report")
+	}
+	w.reject(wrong, 3, 4, 5, 6, 7)
+	if !w.listed(right) || w.listed(wrong) || !w.onlyTheThief(w.mesh.Suspended()) {
+		t.Fatalf("%d devices are suspended, and these wait: %+v", len(w.mesh.Suspended()), signer.Survey(w.mesh).Waiting)
+	}
+	w.routine(3, 4, 5, 6, 7, 3, 4, 5, 6, 7)
+	w.expect("-"+thief, mislaid)
+}

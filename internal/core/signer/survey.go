@@ -80,6 +80,7 @@ type Item struct {
 	id                wire.Hash
 	changes           []roster.Change // none for a pardon
 	completes         []wire.Key      // the removals that it is shown to complete
+	elsewhere         []wire.Key      // the keys that a shorter removal waits for too
 	convict           wire.Key        // whom a pardon keeps
 	pardon, orderOnly bool
 	placed            bool // only its place in the log takes votes, since its approvals outlast any entry
@@ -243,6 +244,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}
+	markShorterRemovals(sit.Waiting)
 	late, closing := b.lateWithdrawals(), b.offerClosing(sit.Waiting)
 	sit.Abandoned, sit.Asides = b.unlisted(index), slices.Concat(late, closing)
 	sit.Notes = slices.Concat(late, b.leftovers(sit), closing)

@@ -66,10 +66,11 @@ func (s *Signer) retract(c *roster.Change) {
 	id := c.ID()
 	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) && !s.removesApart(key, c) })
 	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
+	listedApart := s.ListedApart(c, s.Self)
 	for _, key := range keys {
 		accusers := s.Ledger.Accusers(key)
-		// To reject a replacement is to say nothing against a removal that others have asked for by itself.
-		if !c.OnlyRemoves() && len(lists.Without(s.accusersApart(key, id), []wire.Key{s.Self})) > 0 {
+		// To reject a list or a replacement is to say nothing against a removal that others have asked for by itself.
+		if listedApart[key] || !c.OnlyRemoves() && len(lists.Without(s.accusersApart(key, id), []wire.Key{s.Self})) > 0 {
 			if !slices.Contains(accusers, s.Self) && !slices.Contains(s.SignedRemovals(), key) {
 				continue
 			}
