@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -59,4 +60,27 @@ func TestRejectingAWrongListLeavesTheRightRemovalBe(t *testing.T) {
 	}
 	w.routine(3, 4, 5, 6, 7, 3, 4, 5, 6, 7)
 	w.expect("-"+thief, mislaid)
+}
+
+func TestAFalseAlarmThatArrivesAloneFreesNoOtherDevice(t *testing.T) {
+	w, both := twoMissing(t)
+	id := w.propose(1, w.mesh, both)
+	if waiting := signer.Survey(w.mesh).Waiting; len(waiting) != 1 || waiting[0].ID != id {
+		t.Errorf("%d changes wait", len(waiting))
+	}
+	clinic := w.mesh.Clone()
+	w.callOff(1, mislaid)
+	_, err := clinic.Add(chain.Bundle{Withdrawals: w.mesh.Withdrawals()})
+	if w.must(err); !w.onlyTheThief(clinic.Suspended()) {
+		t.Errorf("the clinic suspends %d devices", len(clinic.Suspended()))
+	}
+}
+
+func TestAListUnderQuarantineStaysOneChange(t *testing.T) {
+	w, both := twoMissing(t)
+	w.stalled = true
+	w.approve(w.mesh, w.propose(1, w.mesh, both), 2, 3, 4, 5)
+	if c := w.mesh.Certificates(both.Remove...); len(w.mesh.Unlogged()) != 2 || !c[0].Deciding() || len(signer.Survey(w.mesh).Waiting) != 1 {
+		t.Errorf("there are %d certificates, and %d changes wait", len(c), len(signer.Survey(w.mesh).Waiting))
+	}
 }

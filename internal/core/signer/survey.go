@@ -310,10 +310,16 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
 	orders := b.Ledger.Orders()
 	slices.SortStableFunc(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
+	listed := map[wire.Key][]chain.Order{}
+	for _, o := range orders {
+		for i := 0; i < len(o.Keys) && len(o.Keys) > 1; i++ {
+			listed[o.Keys[i]] = append(listed[o.Keys[i]], o)
+		}
+	}
 	for _, o := range orders {
 		voters := voted[chain.RemovalID(o.Keys)]
 		byVotes := lists.Every(o.Sigs, func(sig chain.Signature) bool { return slices.Contains(voters, sig.Admin) })
-		if byVotes || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
+		if byVotes || repeatsAList(o, listed) || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
 			continue
 		}
 		bare = append(bare, o.Keys)
@@ -330,4 +336,12 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 		}
 	}
 	return bare
+}
+
+// repeatsAList reports whether each signature on one key was made together with one on a list, given the lists that name each key.
+func repeatsAList(o chain.Order, listed map[wire.Key][]chain.Order) bool {
+	return len(o.Keys) == 1 && lists.Every(o.Sigs, func(s chain.Signature) bool {
+		together := func(other chain.Signature) bool { return s.Named() && other.Admin == s.Admin && other.Time == s.Time }
+		return slices.ContainsFunc(chain.SignaturesIn(listed[o.Keys[0]]), together)
+	})
 }

@@ -145,7 +145,27 @@ func (s *Signer) unnamed(c *roster.Change) bool {
 // signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
 // holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
-	return s.signOrderAt(keys, removal.ApprovalTime(s.Now))
+	at, before := removal.ApprovalTime(s.Now), len(s.Record.Orders)
+	if err := s.signOrderAt(keys, at); err != nil {
+		return err
+	}
+	for _, key := range s.suspendedTogether(s.Record.Orders[before:]) {
+		if err := s.signOrderAt([]wire.Key{key}, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// suspendedTogether returns the keys that some of the admin's orders may suspend, and that share their order with others. Each gets
+// one of its own too. A word against another key takes back the whole list, and can arrive long before the order for the rest.
+func (s *Signer) suspendedTogether(orders []chain.Order) (keys []wire.Key) {
+	for _, o := range orders {
+		if len(o.Keys) > 1 && o.Named() && !o.Sigs[0].Delegated() {
+			keys = append(keys, lists.Filter(o.Keys, func(key wire.Key) bool { return s.Head.Roster.MaySuspend(key) && !s.Ledger.Barred(key) })...)
+		}
+	}
+	return lists.SortedSet(keys)[:min(len(keys), s.Head.Roster.Quarantine().Most)]
 }
 
 func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
