@@ -55,6 +55,8 @@ type Surroundings struct {
 	Hubs []wire.Key
 	// Uplinks holds Location.Uplink for those hubs that give it.
 	Uplinks map[wire.Key]Kbits
+	// Servers lists, in order, the other members that anyone can reach at a fixed address. Only a hub is told, of those whose records it holds.
+	Servers []wire.Key
 	// FormerHubs lists, in order, the members that this device has known as hubs, and that are vouchers no longer.
 	FormerHubs []wire.Key
 	// Unrecorded lists those of them that it knows only from its invitation, and so cannot tell others of.
@@ -281,6 +283,19 @@ func (d *Directory) Reachable() []wire.Key {
 // OpenOrSelf lists, in key order, this device and those that are Open.
 func (d *Directory) OpenOrSelf() []wire.Key {
 	return slices.SortedFunc(slices.Values(AppendNew(slices.Collect(maps.Keys(d.open)), d.cfg.Key)), wire.Key.Compare)
+}
+
+// Servers is Surroundings.Servers.
+func (d *Directory) Servers() []wire.Key {
+	if !d.voucher {
+		return nil
+	}
+	return slices.SortedFunc(slices.Values(lists.Filter(slices.Collect(maps.Keys(d.open)), d.isServer)), wire.Key.Compare)
+}
+
+func (d *Directory) isServer(key wire.Key) bool {
+	l := d.Location(key)
+	return l != nil && l.Open && len(l.Advertised) > 0 && !d.vouches(key)
 }
 
 // Uplinks is Surroundings.Uplinks.

@@ -149,10 +149,11 @@ func (d *Directory) take(from wire.Key, r *record) error {
 	if err := d.verify(r); err != nil {
 		return err
 	}
+	wasServer := d.isServer(r.Key)
 	d.entry(r.Key).record = r
 	d.SetOpen(r.Key, r.Open)
 	d.Out.Learned = append(d.Out.Learned, r.Key)
-	d.Out.Changed = d.Out.Changed || voucher && old == nil
+	d.Out.Changed = d.Out.Changed || voucher && old == nil || d.isServer(r.Key) != wasServer
 	d.unsaved = d.unsaved || voucher || r.Key == from
 	if d.passedOver(r.Key) {
 		d.notePassedOver(r.Key)

@@ -115,7 +115,7 @@ func (n *Node) fillRound() {
 	n.round, n.roundAt = slices.Concat(n.partners[i:], n.partners[:i]), n.now+timing.FirstPass
 }
 
-// agreement returns the partners that have shown this device's digest.
+// agreement returns the partners and servers that have shown this device's digest.
 func (n *Node) agreement() map[wire.Key]bool {
 	if n.agreedOn != n.digest() {
 		n.agreed, n.agreedOn = map[wire.Key]bool{}, n.digest()
@@ -125,7 +125,7 @@ func (n *Node) agreement() map[wire.Key]bool {
 
 // consulted takes either half of a check. Even a replay shows what its sender had barred, and no bar is ever lifted.
 func (n *Node) consulted(from wire.Key, m Message) {
-	if !among(n.partners, from) {
+	if !n.serverChecked(from) && !among(n.partners, from) {
 		n.rollAnswered(from, m)
 		return
 	}

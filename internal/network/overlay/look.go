@@ -174,11 +174,11 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
 	switch {
 	case n.search == watch && n.oneOfMany():
-		round := time.Duration(n.view.Roster.Len()) * timing.MemberLook
+		round := n.meshRound()
 		return max(p.askedAt+round, p.namedAt+round*time.Duration(p.salt%1024)/1024)
 	case n.search == assist:
 		members := n.view.Roster.Len()
-		round := max(time.Duration(members)*timing.MemberLook, timing.Pass)
+		round := max(n.meshRound(), timing.Pass)
 		first := min(time.Duration(members)*timing.FirstLook, round/2) * time.Duration(p.salt%1024) / 1024
 		return max(p.askedAt+round, n.namedAt+first, n.lookedAt+n.leastGap(sought))
 	case n.search == rescueByUDP:

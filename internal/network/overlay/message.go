@@ -23,7 +23,11 @@ const (
 	// Ask and Answer are the two halves of a check.
 	Ask
 	Answer
+	// Seek names servers that their hubs cannot reach. Releases up to 724c1cf4 ignore it.
+	Seek
 )
+
+func (k Kind) check() bool { return k == Ask || k == Answer }
 
 // Flags say how the sender of a check stands.
 type Flags uint8
@@ -64,6 +68,8 @@ type Message struct {
 	// Order is set in an Offer, and Names in a Have or a Want.
 	Order []byte
 	Names []Name
+	// Servers is set in a Seek.
+	Servers []wire.Key
 	// An Answer repeats its Ask's Nonce.
 	Nonce  uint32
 	Flags  Flags
@@ -84,16 +90,16 @@ const checkSize = 1 + 3 + 1 + 4 + 8
 
 // Size is the length of Encode's result.
 func (m Message) Size() int {
-	if m.Kind >= Ask {
+	if m.Kind.check() {
 		return checkSize + len(m.Silent)
 	}
-	return 1 + len(m.Order) + len(m.Names)*len(Name{})
+	return 1 + len(m.Order) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
 }
 
 // Encode returns the datagram.
 func (m Message) Encode() []byte {
 	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
-	if m.Kind >= Ask {
+	if m.Kind.check() {
 		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags)), m.Nonce)
 		if m.Full {
 			b[2] = 1
@@ -102,6 +108,9 @@ func (m Message) Encode() []byte {
 	}
 	for _, name := range m.Names {
 		b = append(b, name[:]...)
+	}
+	for _, key := range m.Servers {
+		b = append(b, key[:]...)
 	}
 	return append(b, m.Order...)
 }
@@ -112,7 +121,7 @@ func Decode(b []byte) (Message, error) {
 		return Message{}, fmt.Errorf("%w: a datagram of %d bytes", wire.ErrTruncated, len(b))
 	}
 	m, rest := Message{Kind: Kind(b[0])}, b[1:]
-	check, list := m.Kind == Ask || m.Kind == Answer, m.Kind == Have || m.Kind == Want
+	check, list := m.Kind.check(), m.Kind == Have || m.Kind == Want
 	switch {
 	case m.Kind == Offer:
 		m.Order = rest
@@ -125,6 +134,10 @@ func Decode(b []byte) (Message, error) {
 	case list && len(rest)%len(Name{}) == 0:
 		for name := range slices.Chunk(rest, len(Name{})) {
 			m.Names = append(m.Names, Name(name))
+		}
+	case m.Kind == Seek && len(rest)%len(wire.Key{}) == 0:
+		for key := range slices.Chunk(rest, len(wire.Key{})) {
+			m.Servers = append(m.Servers, wire.Key(key))
 		}
 	default:
 		return Message{}, fmt.Errorf("%w: a datagram of kind %d and %d bytes", wire.ErrMalformed, m.Kind, len(b))

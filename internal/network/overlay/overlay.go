@@ -80,8 +80,9 @@ type Node struct {
 	looking
 	consulting
 	news
-	roll   roll
-	uplink gauge
+	roll    roll
+	seeking seeking
+	uplink  gauge
 	// callers counts the followers that a hub has room for.
 	callers int
 	// nearRTT and farRTT stand in for the round trip to a peer that has not answered yet.
@@ -95,7 +96,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
 	n.out.Wake, n.touchedAt, n.strandedAt, n.toVisit = now, now, pace.Never, map[wire.Key]time.Duration{}
 	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
-	n.roll.digest = n.digest()
+	n.roll.digest, n.seeking = n.digest(), newSeeking()
 	return n
 }
 
@@ -145,6 +146,8 @@ func (n *Node) Tick(now time.Duration) {
 	n.look()
 	n.beginFlood()
 	n.callRoll()
+	n.mindServers()
+	n.callServers()
 	n.peers = slices.DeleteFunc(n.peers, n.forget)
 	for _, p := range n.peers {
 		n.tend(p)
@@ -197,6 +200,8 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 	case m.Kind == Answer:
 		n.answered(from, m)
 		n.consulted(from, m)
+	case m.Kind == Seek:
+		n.takeSeek(from, m.Servers)
 	case n.view.Known(from):
 		n.offered(from, m)
 	}

@@ -243,7 +243,7 @@ func (n *Node) Surroundings() directory.Surroundings {
 	return directory.Surroundings{
 		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), LANs: n.site.LANs(n.view),
 		Hubs: n.hubs(), Uplinks: n.dir.Uplinks(), FormerHubs: n.dir.FormerHubs(), Unrecorded: n.dir.Unrecorded(),
-		OwnWayOut: n.self.ownWayOut, Moves: n.moves,
+		Servers: n.dir.Servers(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
 	}
 }
 

@@ -1,0 +1,77 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/network/timing"
+)
+
+const serversLease = 10 * time.Minute
+
+// withServer settles four hubs, a clinic, and a server whose record the first hub holds.
+func withServer(t *testing.T) (*world, *device) {
+	w := newWorld(t, 1, 1, 1, 1, 70, 1)
+	server := w.sites[5][0]
+	var problems []error
+	if w.roster, problems = w.roster.Apply(roster.Change{DropVouchers: []wire.Key{server.key}, Lease: serversLease}); len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	w.startAll(func(d *device) Surroundings {
+		s := w.around(d, firstN(4))
+		if d.site == 0 {
+			s.Servers = []wire.Key{server.key}
+		}
+		return s
+	})
+	return w, server
+}
+
+func TestAServerThatOneLaptopCanCallHearsInTime(t *testing.T) {
+	for _, healsAfter := range []time.Duration{0, 3 * time.Minute} {
+		w, server := withServer(t)
+		laptop, healed := w.plain(4), w.Now()+healsAfter
+		w.drops = func(from, to *device, _ Send) bool {
+			open := w.Now() >= healed && (from == laptop || to == laptop)
+			return (from == server || to == server) && !open
+		}
+		order := w.sites[1][0].sign()
+		w.pass(healsAfter)
+		w.wantBarred(order, Promise)
+		w.wantBarred(w.sites[1][0].sign(), Promise)
+	}
+}
+
+func TestAServerIsSoughtOnlyWhileItIsSilentAndMayBeLeased(t *testing.T) {
+	w, server := withServer(t)
+	calls := func(from, to *device, _ Send) bool { return from.site == 4 && to == server }
+	w.sites[1][0].sign()
+	if n := w.count(time.Minute, calls); n > 0 {
+		t.Errorf("the clinic made %d calls to a server that has hubs", n)
+	}
+	server.off = true
+	w.sites[1][0].sign()
+	most := int(70 * (serversLease/timing.Pass + 6))
+	if n := w.count(serversLease+time.Minute, calls); n == 0 || n > most {
+		t.Errorf("the clinic made %d calls to a silent server, want 1 to %d", n, most)
+	}
+	w.sites[1][0].sign()
+	if n := w.count(time.Minute, calls); n > 0 {
+		t.Errorf("the clinic made %d calls to a server that has lapsed", n)
+	}
+}
+
+func TestOnlyASourceSetsADeviceSeekingAndOnlyForAFew(t *testing.T) {
+	w, server := withServer(t)
+	seek := Message{Kind: Seek, Servers: sortedKeys(w.sites[4])}
+	server.do(func(now time.Duration) { server.Receive(now, w.plain(4).key, seek) })
+	if n := len(server.seeking.missing); n > 0 {
+		t.Errorf("it seeks %d on a laptop's word", n)
+	}
+	server.do(func(now time.Duration) { server.Receive(now, server.first().key, seek) })
+	if n := len(server.seeking.missing); n != maxSought {
+		t.Errorf("it seeks %d on a hub's word, want %d", n, maxSought)
+	}
+}
