@@ -51,6 +51,8 @@ type Urgent struct {
 	Old bool
 	// Bars holds the keys that it bars, unless it also carries a proof.
 	Bars []wire.Key
+	// Suspends holds the keys that it suspends, if it bars none.
+	Suspends []wire.Key
 }
 
 // A Send is a message for one peer's Receive. Several may share a Body.

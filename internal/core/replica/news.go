@@ -62,13 +62,18 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.urgent = recent{}
 	}
 	r.spreadWithdrawals(from, news)
-	for _, b := range r.urgentMessages(news.Urgent, append(r.ledger.Illegible(news.Fresh.Orders), news.Suspending...)) {
+	final := r.urgentMessages(news.Urgent, nil)
+	loose := r.urgentMessages(chain.Bundle{}, append(r.ledger.Illegible(news.Fresh.Orders), news.Suspending...))
+	for i, b := range slices.Concat(final, loose) {
 		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
 		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
 		if len(b.Proofs)+len(news.Suspended) == 0 {
 			u.Bars = news.Barred
+		}
+		if i >= len(final) {
+			u.Suspends = news.Suspended
 		}
 		r.next.Urgent = append(r.next.Urgent, u)
 		if anyOrder(b, isLong) {

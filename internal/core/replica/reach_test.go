@@ -137,3 +137,13 @@ func TestABarFromACheckpointReachesTheLANBeforeTheRestOfIt(t *testing.T) {
 		t.Error("the whole checkpoint came")
 	}
 }
+
+func TestASuspensionSaysWhomItSuspendsAndARemovalDoesNot(t *testing.T) {
+	s, phones := quarantinedSite(t, 1)
+	s.hub.urgent = nil
+	s.hub.take(chain.Bundle{Orders: []chain.Order{s.org.Order(phones[:1], s.org.Admins[0])}})
+	s.hub.take(s.org.Removal(phones[1:2], s.org.Admins[1:6]...))
+	if u := s.hub.urgent; len(u) != 2 || !slices.Equal(u[0].Suspends, phones[:1]) || u[1].Suspends != nil {
+		t.Errorf("the hub spread %+v", u)
+	}
+}

@@ -88,7 +88,7 @@ func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
 
 func (d *Daemon) spread(u replica.Urgent) {
 	if body := d.outgoing(wire.Key{}, u.Body); body != nil {
-		d.mesh.Spread(body, u.From, u.Old)
+		d.mesh.Spread(body, u.From, u.Old, u.Suspends...)
 	}
 }
 

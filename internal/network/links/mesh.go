@@ -278,9 +278,9 @@ func (m *Mesh) Invite(peer wire.Key) {
 }
 
 // Spread is overlay.Node.Spread. An order that is too large for a datagram goes over the links. It never blocks.
-func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
+func (m *Mesh) Spread(body []byte, from wire.Key, old bool, suspends ...wire.Key) {
 	if len(body) < packet.MaxMessage {
-		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, body, from, old) })
+		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, body, from, old, suspends...) })
 		return
 	}
 	for _, l := range m.allLinks() {

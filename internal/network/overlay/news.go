@@ -40,6 +40,8 @@ type order struct {
 	at   time.Duration
 	// before is the last digest that this device had worked out when the order came.
 	before Digest
+	// suspends is nil unless that is all that the order does.
+	suspends []wire.Key
 }
 
 // news is what a device has to tell.
@@ -88,9 +90,10 @@ func (n *Node) Abreast(now time.Duration) bool {
 // Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
 // show it. It rises to the hubs on every link, each hub that gets it from below tells all the others, and it falls on every link
 // from there, crossing at the borders. Checks follow. An old order, which the hubs have had, goes only to neighbours.
-func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
+// One that only suspends some keys is repeated for as long as they all stay suspended.
+func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool, suspends ...wire.Key) {
 	n.begin(now)
-	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now, before: n.ofView}), now
+	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now, before: n.ofView, suspends: suspends}), now
 
 	sender := n.byKey[from]
 	n.untold = len(n.partners)

@@ -119,7 +119,11 @@ func (n *Node) begin(now time.Duration) {
 	if stalled > timing.Stall || stalled > timing.Grain && n.inLargeMesh() {
 		n.uplink.stalled += stalled
 	}
+	was := n.view
 	n.now, n.view = now, n.cfg.View()
+	if n.view != was {
+		n.dropEnded()
+	}
 }
 
 // wake asks for a Tick. One that is due at once waits a moment, to serve all that come together.

@@ -21,9 +21,18 @@ const (
 	manyKeys = 128
 )
 
+// dropEnded forgets the suspensions that have ended. A peer that missed one would obey it until the links brought its withdrawal.
+func (n *Node) dropEnded() {
+	released := func(key wire.Key) bool {
+		_, suspended := n.view.Suspended[key]
+		return !suspended && !n.view.IsBarred(key)
+	}
+	n.orders = slices.DeleteFunc(n.orders, func(o *order) bool { return slices.ContainsFunc(o.suspends, released) })
+}
+
 // resend repeats orders with an ask, since a spare copy costs less than the wait for a repair.
 func (n *Node) resend(p *peer) {
-	unseen := n.spreadAt > p.answerTo && p.digest != n.digest()
+	unseen := len(n.orders) > 0 && n.spreadAt > p.answerTo && p.digest != n.digest()
 	switch {
 	case n.uplink.level > 0 || p.level > 0: // there it would not
 	case n.chases(p):

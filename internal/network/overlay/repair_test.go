@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/timing"
 )
 
@@ -125,5 +126,28 @@ func TestAFollowerThatHasGoneCostsAHubFewChecks(t *testing.T) {
 	asks := w.count(time.Minute, func(from, to *device, s Send) bool { return from == hub && to == roamer && s.Message.Kind == Ask })
 	if asks > 16 {
 		t.Errorf("%d checks", asks)
+	}
+}
+
+func TestASuspensionIsRepeatedOnlyWhileItStands(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		w := settled(t, 1, 1, 1)
+		hub, suspension, laptop := w.sites[0][0], wire.Key{1}, wire.Key{23: 1}
+		w.drops = crossing(1)
+		hub.v = &view.View{Self: hub.key, Roster: w.roster, Suspended: map[wire.Key]struct{}{laptop: {}}}
+		hub.do(func(now time.Duration) { hub.Spread(now, suspension[:], hub.key, false, laptop) })
+		w.pass(time.Second)
+		removal, next := wire.Key{2}, *hub.v
+		hub.v, next.Barred = &next, map[wire.Key]struct{}{removal: {}}
+		if ended {
+			next.Suspended = nil
+		}
+		hub.do(func(now time.Duration) { hub.Spread(now, removal[:], hub.key, false) })
+		w.pass(time.Minute)
+		w.drops = nil
+		copies := w.count(Promise, func(_, _ *device, s Send) bool { return string(s.Message.Order) == string(suspension[:]) })
+		if w.wantBarred(removal, 0); (copies == 0) != ended {
+			t.Errorf("the clinic got %d copies of the suspension; it had ended: %t", copies, ended)
+		}
 	}
 }

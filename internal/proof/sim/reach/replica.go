@@ -107,7 +107,7 @@ func (d *stack) serveReplica() {
 		d.review(was)
 	}
 	for _, u := range e.Urgent {
-		d.overlay.Spread(d.now(), u.Body, u.From, u.Old)
+		d.overlay.Spread(d.now(), u.Body, u.From, u.Old, u.Suspends...)
 	}
 	for _, s := range e.Sends {
 		switch l := d.upTo(s.To); {
