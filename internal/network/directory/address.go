@@ -162,6 +162,7 @@ func (d *Directory) Resolved(host string, ips []netip.Addr) {
 // come first. This device is included, at self, if it is one.
 func (d *Directory) Hints(self Location, limit int) []Hint {
 	var open, closed []Hint
+	own := map[wire.Key][]netip.AddrPort{}
 	for _, key := range append([]wire.Key{d.cfg.Key}, d.view.Roster.Anchors(d.cfg.Key)...) {
 		l := d.Location(key)
 		switch {
@@ -171,6 +172,7 @@ func (d *Directory) Hints(self Location, limit int) []Hint {
 			l = &Location{Open: true, Advertised: d.get(key).hints}
 		}
 		h := Hint{Key: key, Addrs: l.Advertised}
+		own[key] = l.Addrs
 		if len(h.Addrs) == 0 {
 			for _, addr := range l.Addrs[:min(len(l.Addrs), 2)] {
 				h.Addrs = append(h.Addrs, addr.String())
@@ -184,18 +186,43 @@ func (d *Directory) Hints(self Location, limit int) []Hint {
 			closed = append(closed, h)
 		}
 	}
-	all := append(LeadWithTCP(open), closed...)
+	all := append(LeadWithEveryWay(open, own), closed...)
 	return all[:min(len(all), limit)]
 }
 
-// LeadWithTCP moves the first hint that has a TCP endpoint to the front. A device that may only
-// use port 443 has nobody to ask for more addresses, unless its invitation names such a voucher.
-func LeadWithTCP(hints []Hint) []Hint {
-	i := slices.IndexFunc(hints, func(h Hint) bool { return OffersTCP(h.Addrs) })
-	if i < 0 {
-		return hints
+// LeadWithEveryWay moves to the front the first hint with a TCP endpoint, the first with IPv6 and the first with IPv4.
+// A device that can use only one of those has nobody to ask for more addresses, unless its invitation names such a voucher.
+// own holds the addresses that a device found for itself, which show the families of one that gives a name.
+func LeadWithEveryWay(hints []Hint, own map[wire.Key][]netip.AddrPort) []Hint {
+	offers := func(family func(netip.Addr) bool) func(Hint) bool {
+		return func(h Hint) bool { return slices.ContainsFunc(h.likelyIPs(own[h.Key]), family) }
 	}
-	return slices.Concat(hints[i:i+1], hints[:i], hints[i+1:])
+	var leading []Hint
+	rest := slices.Clone(hints)
+	for _, way := range []func(Hint) bool{func(h Hint) bool { return OffersTCP(h.Addrs) }, offers(netip.Addr.Is6), offers(netip.Addr.Is4)} {
+		if i := slices.IndexFunc(rest, way); i >= 0 && !slices.ContainsFunc(leading, way) {
+			leading = append(leading, rest[i])
+			rest = slices.Delete(rest, i, i+1)
+		}
+	}
+	return append(leading, rest...)
+}
+
+// likelyIPs takes a name to stand for its device's own addresses, but for private IPv6, which no router translates.
+func (h Hint) likelyIPs(own []netip.AddrPort) (ips []netip.Addr) {
+	for _, s := range h.Addrs {
+		e, _ := ParseEndpoint(s) // hints and records have been checked
+		if literal := Literal(e.Host); literal != nil {
+			ips = append(ips, literal...)
+			continue
+		}
+		for _, addr := range own {
+			if ip := addr.Addr(); ip.Is4() || !ip.IsPrivate() {
+				ips = append(ips, ip)
+			}
+		}
+	}
+	return ips
 }
 
 // OffersTCP reports whether any of a device's endpoints is for TCP alone.

@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/network/directory"
 )
 
-func TestAnInvitationNamesTheOnlyVoucherOnPort443(t *testing.T) {
+func TestAnInvitationNamesTheOnlyVoucherOnEachWay(t *testing.T) {
 	t.Parallel()
 	const vouchers, invited = 12, 3
 	keyOf := func(i int) wire.Key { return wire.KeyFromSeed([32]byte{byte(i)}).Public() }
@@ -38,6 +38,19 @@ func TestAnInvitationNamesTheOnlyVoucherOnPort443(t *testing.T) {
 		hints := d.Hints(directory.Location{}, invited)
 		if len(hints) != invited || hints[0].Key != keyOf(only) || hints[1].Key == keyOf(only) || hints[2].Key == keyOf(only) {
 			t.Errorf("with port 443 at voucher %d, the invitation has %v", only, hints)
+		}
+	}
+	for only := range vouchers {
+		for usual, rare := range map[string]string{"192.0.2.%d:41820": "[2001:db8::1]:41820", "[2001:db8::%d]:41820": "192.0.2.1:41820"} {
+			cfg := directory.Config{Key: keyOf(vouchers), Rand: rand.New(rand.NewPCG(1, 1))}
+			for i := range vouchers {
+				cfg.Hints = append(cfg.Hints, directory.Hint{Key: keyOf(i), Addrs: []string{fmt.Sprintf(usual, i+1)}})
+			}
+			cfg.Hints[only].Addrs = append(cfg.Hints[only].Addrs, rare)
+			hints := directory.New(cfg, nil, 0, &view.View{Self: cfg.Key, Roster: members}).Hints(directory.Location{}, invited)
+			if len(hints) != invited || hints[0].Key != keyOf(only) && hints[1].Key != keyOf(only) {
+				t.Errorf("with %s at voucher %d, the invitation has %v", rare, only, hints)
+			}
 		}
 	}
 }

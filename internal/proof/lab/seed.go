@@ -240,7 +240,7 @@ func (l *Lab) invitation(d *scenario.Device) store.Invitation {
 		}
 	}
 	rand.New(rand.NewPCG(l.Plan.Seed, uint64(d.Site))).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, h := range append(own, directory.LeadWithTCP(others)[:min(contacts, len(others))]...) {
+	for _, h := range append(own, directory.LeadWithEveryWay(others, nil)[:min(contacts, len(others))]...) {
 		in.Vouchers = append(in.Vouchers, store.Contact{Key: h.Key, Addrs: h.Addrs})
 	}
 	return in
