@@ -50,6 +50,8 @@ const (
 	Probes Channel = iota
 	Lookups
 	Records
+	// Unmarked carries a request for packets with no DSCP. Releases up to 724c1cf4 ignore it.
+	Unmarked
 )
 
 // The channels of the rest of the daemon.

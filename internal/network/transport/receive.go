@@ -73,6 +73,10 @@ func (m *Mux) receive(data []byte, segment int, tos packet.TOS, from route.Hop, 
 
 // take gives a packet to the node. A member's removal is delivered first, and waits for no lock.
 func (m *Mux) take(pkt packet.Packet, from route.Hop) {
+	if pkt.Type == packet.Message && pkt.Channel == packet.Unmarked {
+		m.takeUnmarked(&pkt, from)
+		return
+	}
 	show := func(now time.Duration) { m.node.Receive(now, from, pkt) }
 	if pkt.Type != packet.Message || !pkt.IsRemoval() || !m.config.View().Known(pkt.From) {
 		m.stepFor(&pkt, show)

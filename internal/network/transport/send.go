@@ -75,6 +75,7 @@ func (m *Mux) emit(sends []route.Send) {
 	if len(sends) == 0 {
 		return
 	}
+	sends = m.withRequests(sends)
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	size := 0

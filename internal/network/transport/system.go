@@ -156,7 +156,7 @@ func (s *systemSocket) SendBatch(packets [][]byte, to netip.AddrPort, tos packet
 // Broadcast sends from the main port, so that the source address is the one to reply to.
 func (s *systemSocket) Broadcast(data []byte) {
 	for _, addr := range s.host.now().everyone {
-		_ = s.main.write([][]byte{data}, netip.Addr{}, netip.AddrPortFrom(addr, BeaconPort), 0)
+		_ = s.main.write([][]byte{data}, wayOut{to: netip.AddrPortFrom(addr, BeaconPort)}, 0)
 	}
 }
 

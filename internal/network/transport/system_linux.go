@@ -112,8 +112,12 @@ func appendControl[T uint16 | int32](control []byte, level, kind int32, value T)
 }
 
 // write goes round the net package, which would let one write at a time through and wait for room.
-// source may be zero. A tos of zero leaves the socket's own.
-func (p *systemPort) write(packets [][]byte, source netip.Addr, to netip.AddrPort, tos packet.TOS) (err error) {
+// A tos of zero leaves the socket's own.
+func (p *systemPort) write(packets [][]byte, way wayOut, tos packet.TOS) (err error) {
+	source, to := way.source, way.to
+	if way.unmarked {
+		tos = tos.ECN()
+	}
 	s := sendings.Get().(*sending)
 	defer sendings.Put(s)
 	d := udp.Datagram{Data: s.join(packets), Control: s.control, To: to}
@@ -121,7 +125,7 @@ func (p *systemPort) write(packets [][]byte, source netip.Addr, to netip.AddrPor
 		d.Control = appendControl(d.Control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(len(packets[0])))
 	}
 	switch {
-	case tos == 0:
+	case tos == 0 && !way.unmarked:
 	case to.Addr().Is4():
 		d.Control = appendControl(d.Control, unix.SOL_IP, unix.IP_TOS, int32(tos))
 	default:

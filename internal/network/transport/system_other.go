@@ -35,7 +35,8 @@ func tuneTCP(string, string, syscall.RawConn) error { return nil }
 
 func runLength([][]byte) int { return 1 }
 
-func (p *systemPort) write(packets [][]byte, _ netip.Addr, to netip.AddrPort, _ packet.TOS) error {
+func (p *systemPort) write(packets [][]byte, way wayOut, _ packet.TOS) error {
+	to := way.to
 	if packet.LaneOf(packets[0]) <= packet.LeaseLane {
 		p.rightOfWay.Lock()
 		defer p.rightOfWay.Unlock()

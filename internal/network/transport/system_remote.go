@@ -33,6 +33,8 @@ type remote struct {
 	due    time.Time
 	// Until pinned, it hears only from the main port.
 	pinned time.Time
+	// It is sent no DSCP until unmarkedUntil, and was last asked for the same at askedUnmarked.
+	unmarkedUntil, askedUnmarked time.Time
 
 	at     ingress
 	called bool
@@ -134,10 +136,12 @@ type wayOut struct {
 	source netip.Addr
 	// copied means that a copy goes from another port, and first that none has yet.
 	copied, first bool
+	// unmarked leaves out the DSCP, even the socket's own.
+	unmarked bool
 }
 
 func (w wayOut) plain() bool {
-	return w.port != nil && !w.source.IsValid() && !w.copied && w.to.Addr().Zone() == ""
+	return w.port != nil && !w.source.IsValid() && !w.copied && !w.unmarked && w.to.Addr().Zone() == ""
 }
 
 // wayOut counts the packet as sent.
@@ -148,7 +152,7 @@ func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
 	host, r, now := s.host.now(), s.remotes.get(to), time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := wayOut{to: to, remote: r, port: r.port, source: r.sourceFor(to.Addr(), host)}
+	w := wayOut{to: to, remote: r, port: r.port, source: r.sourceFor(to.Addr(), host), unmarked: now.Before(r.unmarkedUntil)}
 	missed := !packet.IsPiece(data) && r.miss(now) // one piece draws no answer
 	w.copied, w.first = missed && !host.isLocal(to.Addr()), r.misses == silentAfter
 	if !w.port.isOpen() {
@@ -177,10 +181,10 @@ func (s *systemSocket) depart(w wayOut, packets [][]byte, tos packet.TOS) error 
 	if w.port == nil {
 		return nil
 	}
-	err := w.port.write(packets, w.source, w.to, tos)
+	err := w.port.write(packets, w, tos)
 	switch {
 	case err == nil && w.copied:
-		s.sendCopy(packets[0], w.to, w.port, w.first)
+		s.sendCopy(packets[0], w)
 	case err != nil && w.source.IsValid() && len(packets) == 1: // the machine may have lost that address
 		w.remote.forgetCall()
 	}
@@ -195,18 +199,18 @@ func (s *systemSocket) usualPort(to netip.Addr, host *hostState) *systemPort {
 }
 
 // sendCopy first tries the port that works for others, so that a device keeps to one port where it can.
-func (s *systemSocket) sendCopy(data []byte, to netip.AddrPort, failing *systemPort, first bool) {
-	if !s.host.now().links[routeTo(to.Addr(), netip.Addr{}).link] { // never into the tunnel itself
+func (s *systemSocket) sendCopy(data []byte, failing wayOut) {
+	if !s.host.now().links[routeTo(failing.to.Addr(), netip.Addr{}).link] { // never into the tunnel itself
 		return
 	}
 	p := s.latest.Load()
-	if p == failing || !first {
+	if p == failing.port || !failing.first {
 		if !s.copies.Allow() {
 			return
 		}
-		p = s.freshPort(failing)
+		p = s.freshPort(failing.port)
 	}
 	if p != nil {
-		_ = p.write([][]byte{data}, netip.Addr{}, to, 0) // any error is a lost datagram
+		_ = p.write([][]byte{data}, wayOut{to: failing.to, unmarked: failing.unmarked}, 0) // any error is a lost datagram
 	}
 }
