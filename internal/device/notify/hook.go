@@ -106,7 +106,30 @@ func merge(matters []Matter) view.Line {
 	return line
 }
 
-func (h Hook) post(ctx context.Context, matters []Matter, patience time.Duration) error {
+// A refusal is the status of an answer that is no success.
+type refusal int
+
+func (r refusal) Error() string {
+	return fmt.Sprintf("it answered %d %s", int(r), http.StatusText(int(r)))
+}
+
+// blamesPost reports whether a server may have refused a post for its words.
+func blamesPost(err error) bool {
+	var r refusal
+	return errors.As(err, &r) && r/100 == 4 && r != http.StatusTooManyRequests
+}
+
+// headline stands for a line's words in one SMS. It holds nobody's own text.
+func headline(line view.Line, first view.Event) string {
+	text := strings.TrimSpace(fmt.Sprint("qmesh: ", first.Kind, " ", subject(first)))
+	if line.Count > 1 {
+		text += fmt.Sprintf(", and %d more events", line.Count-1)
+	}
+	return text + "; see 'qmesh pending'"
+}
+
+// post puts only the headline in the URL if terse is set.
+func (h Hook) post(ctx context.Context, matters []Matter, patience time.Duration, terse bool) error {
 	m, line := matters[0], merge(matters)
 	line.Link = h.linkTo(m.Event)
 	body, err := json.Marshal(line)
@@ -114,6 +137,9 @@ func (h Hook) post(ctx context.Context, matters []Matter, patience time.Duration
 		return err
 	}
 	text := strings.TrimSpace("qmesh: " + line.Detail + " " + line.Link)
+	if terse {
+		text = headline(line, m.Event)
+	}
 	target := strings.ReplaceAll(h.url, textField, strings.ReplaceAll(url.QueryEscape(text), "+", "%20"))
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
@@ -138,7 +164,7 @@ func (h Hook) post(ctx context.Context, matters []Matter, patience time.Duration
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+		return refusal(resp.StatusCode)
 	}
 	return nil
 }

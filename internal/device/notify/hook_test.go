@@ -18,7 +18,7 @@ func TestEachPostHasAConnectionOfItsOwn(t *testing.T) {
 	defer server.Close()
 	hook := Hook{url: server.URL, transport: server.Client().Transport}
 	for range 2 {
-		if err := hook.post(t.Context(), []Matter{matter("theft", true)}, postTimeout); err != nil {
+		if err := hook.post(t.Context(), []Matter{matter("theft", true)}, postTimeout, false); err != nil {
 			t.Fatal(err)
 		}
 	}

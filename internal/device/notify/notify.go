@@ -168,7 +168,7 @@ func (n *Notifier) Run(ctx context.Context) {
 }
 
 func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...rank) {
-	for retry, patience := firstRetry, postTimeout; ctx.Err() == nil; {
+	for retry, patience, terse := firstRetry, postTimeout, false; ctx.Err() == nil; {
 		batch, matters, wait := n.next(lane)
 		if len(batch) == 0 {
 			select {
@@ -179,7 +179,8 @@ func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...r
 			continue
 		}
 		began := time.Now()
-		err := n.hook.post(ctx, matters, patience)
+		err := n.hook.post(ctx, matters, patience, terse)
+		terse = !terse && blamesPost(err) // or one text that it will not take would hold up all that follow
 		// A server that answers late may have taken the post, and would get it for ever.
 		patience = min(max(2*time.Since(began), postTimeout), longestTimeout)
 		if err == nil {

@@ -36,6 +36,9 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	s.mu.Lock()
 	status, delay := s.status, s.delay
+	if r.URL.Path == "/short" && len(r.URL.Query().Get("text")) > 160 {
+		status = http.StatusBadRequest
+	}
 	s.last, s.asked = r, s.asked+1
 	if status == http.StatusOK {
 		s.taken = append(s.taken, line)
@@ -160,4 +163,14 @@ func TestBadURLsAreRefusedWithoutBeingShown(t *testing.T) {
 			t.Errorf("%q: %v", c, err)
 		}
 	}
+}
+
+func TestATextThatAGatewayRefusesHoldsUpNoOther(t *testing.T) {
+	simulate(t, "https://sms.example/short?text={text}", func(t *testing.T, n *Notifier, s *server) {
+		n.Tell(view.Event{Kind: view.Dismissed, ID: "long", Device: strings.Repeat("d", 63), Detail: strings.Repeat("word ", 40)})
+		n.Tell(view.Event{Kind: view.Quarantined, ID: "short", Device: "phone", Detail: "is suspended"})
+		time.Sleep(time.Minute)
+		s.want(t, "long", firstRetry)
+		s.want(t, "short", firstRetry)
+	})
 }
