@@ -33,6 +33,7 @@ func (d *Daemon) sendDigests(ctx context.Context) {
 	last, err := wire.Decode[digested](stored)
 	if err != nil {
 		last = digested{Position: d.View().Position}
+		d.db.Keep(store.Batch{digestKey: wire.Encode(last)})
 	}
 	for wait.For(ctx, cmp.Or(d.cfg.NotifyEvery, notify.DefaultEvery)) == nil {
 		v, now := d.View(), d.cfg.Clock.Now().Wall
