@@ -115,7 +115,7 @@ func TestHistoryNamesWhoDecidedAndNotWhoVoted(t *testing.T) {
 	tab, url := open(t, c)
 	tab.Go(url + "/#token=" + token)
 	tab.Click("History")
-	tab.See("approver", "by delegation to night-desk", "ticket 4711", "unknown")
+	tab.See("approver", "by delegation to night-desk", "ticket 4711", "unknown", "not done as written")
 	tab.Miss("admin1")
 }
 

@@ -99,7 +99,7 @@ func (c *coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error
 		change := api.Change{Text: []string{"add " + name + " to clinic-7"}}
 		if c.busy.Load() && p == 25_000 {
 			change.Text, change.Reason, change.Delegated = slices.Repeat(change.Text, 9), "ticket 4711", &api.Delegated{Delegate: "night-desk"}
-			change.Approvals = []account.Signature{{Admin: "approver"}}
+			change.Approvals, change.Amended = []account.Signature{{Admin: "approver"}}, true
 		} else if p%10 == 0 && (p < 24_900 || !c.busy.Load()) {
 			change = api.Change{Text: []string{"remove " + name}, Removed: []string{name}}
 			change.Removals = []account.Removal{{Device: name, Key: wire.Key(wire.Digest("removed", p)), Signers: []account.Signature{}}}

@@ -73,12 +73,13 @@ const names = (label, list) => (list?.length ? [`${label} ${list.join(", ")}`] :
 const admins = (signatures) => (signatures ?? []).map((s) => s.admin);
 const decidedBy = (list) => (list.length > 0 ? `decided by ${list.join(", ")}` : "this device did not see who decided it");
 
-// deed tells of one change. Who decided it is never among the lines that are left out.
+// deed tells of one change. Who decided it, and that it was overruled, are never among the lines that are left out.
 function deed(c, several) {
   const removal = (r) => `${r.device}: ${[decidedBy(admins(r.signers)), ...names("withdrawn by", r.withdrew), ...names("rejected by", r.rejected)].join("; ")}`;
   return [
     c.delegated && el("p", el("b", `by delegation to ${c.delegated.delegate}`)),
     few(c.text ?? [], 8, (line) => el("p", line)),
+    c.amended && el("p", el("b", "Part of this was not done as written."), " See each line with ", el("code", "qmesh log --all"), "."),
     c.reason && el("p", `reason: ${c.reason}`),
     few(c.removals ?? [], 8, (r) => el("p", removal(r))),
     (several || c.carried) && el("p", decidedBy(c.deciders ?? [])),
