@@ -30,7 +30,8 @@ type state struct {
 	Owed *wallet.Tap `json:"owed,omitempty"`
 	// Waits means that some change has yet to be logged, whichever cards the page asked for.
 	Waits bool `json:"waits,omitempty"`
-	// Standing says what holds now of the devices that the page names as "spared". Lost means that one of them is removed.
+	// Standing says what holds now of the devices that the page names as "spared". Lost means that one of them is removed,
+	// or that a change which it names as "rejected" is logged.
 	Standing []string `json:"standing,omitempty"`
 	Lost     bool     `json:"lost,omitempty"`
 }
@@ -105,6 +106,9 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	}
 	s.Found = wallet.Find(l, r.FormValue("find"))
 	s.follow(l, r.Form["spared"], r.Form["suspended"])
+	if err := d.followRejected(r.Context(), &s, r.Form["rejected"]); err != nil {
+		return err
+	}
 	data, err := json.Marshal(s)
 	return unlessHeld(w, r, data, err)
 }
@@ -119,6 +123,22 @@ func (s *state) follow(l *chain.Ledger, spared, suspended []string) {
 		}
 	}
 }
+
+// followRejected adds to Standing if the log has any of the changes with some ids.
+func (d *Desk) followRejected(ctx context.Context, s *state, ids []string) error {
+	if len(ids) == 0 || s.Lost {
+		return nil
+	}
+	entries, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: recentEntries})
+	rejected := func(c api.Change) bool { return slices.Contains(ids, c.ID.String()) }
+	if slices.ContainsFunc(entries, func(e api.Entry) bool { return slices.ContainsFunc(e.Changes, rejected) }) {
+		s.Standing, s.Lost = []string{"But that came too late: the change was approved, and is in force."}, true
+	}
+	return err
+}
+
+// recentEntries is how far back a desk looks in the log.
+const recentEntries = 64
 
 // annotate adds to a card what only the desk can know.
 func (d *Desk) annotate(c *card, l *chain.Ledger, alone bool) {
@@ -243,8 +263,8 @@ func (m *memo) justLogged(c wallet.Card) bool {
 
 // recentlyRemoved returns the last few devices that the log has removed in the past days, newest first.
 func (d *Desk) recentlyRemoved(ctx context.Context) (removals []loggedRemoval, err error) {
-	const entries, most, lately = 64, 5, 72 * time.Hour
-	logged, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: entries})
+	const most, lately = 5, 72 * time.Hour
+	logged, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: recentEntries})
 	for _, entry := range slices.Backward(logged) {
 		for _, c := range entry.Changes {
 			for _, r := range c.Removals {

@@ -157,6 +157,7 @@ async function refresh() {
   }
   const asked = new URLSearchParams([...address(), ["find", query.value]]);
   for (const name of ["spared", "suspended"]) for (const key of (told ?? delivered)?.[name] ?? []) asked.append(name, key);
+  for (const { rejects, item } of (told ?? delivered)?.taps ?? []) if (rejects && item) asked.append("rejected", item);
   const current = screen === "cards" && entered === undefined && held?.asked === `${asked}`;
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;
