@@ -1,6 +1,7 @@
 package desks
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -21,4 +22,20 @@ func TestATakeBackThatCameTooLateSaysThatTheChangeLanded(t *testing.T) {
 	d.Wait("it lands", rig.AdminPatience, func() bool { return strings.Contains(d.Run(atDesk, "log", "-n", "1"), "imaging") })
 	p.drop("false")
 	p.See("You rejected it. But that came too late")
+}
+
+func TestAKeptApprovalIsNotSentOnceItsReportIsDismissed(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	d.Run(atDesk, "report", "clinic3-2", "--reason", "mislaid")
+	p.See("mislaid")
+	p.drop(isPost)
+	p.Click("Approve the removal")
+	p.See("Your approval may not have arrived")
+	p.open(p.url + "/desk.css")
+	var pending struct{ Reports []struct{ ID string } }
+	d.must(json.Unmarshal([]byte(d.Run(atDesk, "pending", "--json")), &pending))
+	d.Sign("admin1", atDesk, "reject", pending.Reports[0].ID)
+	p.open(p.url)
+	p.See("was not sent, because what it answered no longer waits", "Nothing waits for you")
+	rig.WantText(t, d.Run(atDesk, "pending"), "No change is waiting")
 }

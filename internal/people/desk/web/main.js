@@ -6,7 +6,7 @@ import * as passkey from "./passkey.js";
 import { get } from "./storage.js";
 import { action, alert, alerted, askPassphrase, display, explain, field } from "./ui.js";
 import { followVotes, lend } from "./votes.js";
-import { desk, recall, recoverBySpare, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
+import { desk, recall, recallIfSettled, recoverBySpare, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 const query = field("Name, site or tag", { type: "search", oninput: () => {
@@ -85,7 +85,7 @@ async function decide(taps, names) {
     if ((await unanswered())?.cards.some((name) => names.includes(name))) await recall().then(drawCards);
     const lock = passkeyID ? (await passkey.unlock(passkeyID)).lock : await askPassphrase();
     alert("action", "good", "signing…");
-    const withheld = await sign(lock, taps, names);
+    const withheld = await sign(lock, taps, names, !address().has("remove"));
     lend(lock);
     alert("action", "warn", withheld && `not everything could be signed yet: ${withheld}`);
   } catch (error) {
@@ -149,6 +149,7 @@ async function refresh() {
   if (!synced || (await unsent())) {
     document.getElementById("whose").textContent = (await desk("hello")).admin;
     passkeyID = await get("passkey");
+    if (!synced && (await recallIfSettled())) alert("action", "warn", "the approval that was kept on this phone was not sent, because what it answered no longer waits");
     delivered = (await sync().catch((error) => (error.status === 422 ? void (unsettled = error) : Promise.reject(error)))) ?? delivered;
     const card = el("div", await spareLink());
     if (card.textContent !== spare.textContent) spare.replaceChildren(card);

@@ -111,6 +111,17 @@ export async function recall() {
   await recalled.finally(() => clearInterval(stopping));
 }
 
+// recallIfSettled calls back an approval that the desk has not had, if all that it answered has ceased to wait. It reports whether it did.
+export async function recallIfSettled() {
+  const { answer, revision } = await stored();
+  if (!answer?.listed || answer.recalled || answer.taps.some((tap) => tap.rejects)) return false;
+  if ((await desk("vault")).revision >= revision) return false;
+  const { cards } = await desk("state");
+  if (cards?.some((card) => answer.cards.includes(card.name))) return false;
+  await recall();
+  return true;
+}
+
 export const sync = () => navigator.locks.request("record", settle);
 
 // forRecovery is what lets a browser with empty storage get the key back, by its passkey or else by its spare link.
@@ -122,13 +133,14 @@ export async function forRecovery(key, lock) {
 }
 
 // sign either fails and has signed nothing, or stores what sync is to deliver. It returns why part was held back.
-export function sign(lock, taps, cards) {
+// listed means that the cards are among those that wait, and not the admin's own proposals.
+export function sign(lock, taps, cards, listed) {
   return navigator.locks.request("record", async () => {
     await settle();
     await load();
     const { revision, record } = await stored();
     const { held, outcome, spared, suspended, ...signed } = await signer("sign", { lock, taps, record });
-    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, spared, suspended, before: record } } });
+    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, listed, outcome, spared, suspended, before: record } } });
     return held;
   });
 }
