@@ -39,3 +39,14 @@ func TestAKeptApprovalIsNotSentOnceItsReportIsDismissed(t *testing.T) {
 	p.See("was not sent, because what it answered no longer waits", "Nothing waits for you")
 	rig.WantText(t, d.Run(atDesk, "pending"), "No change is waiting")
 }
+
+func TestAnOpenPageLoadsItselfAgainAfterAnUpgrade(t *testing.T) {
+	_, p := openPage(t, deskOrg)
+	p.See("Nothing waits for you")
+	p.evaluate(`navigation.onnavigate = (e) => { e.preventDefault(); document.body.append("it would " + e.navigationType) }`)
+	p.drop("true")
+	p.See("cannot reach your desk")
+	p.Miss("it would")
+	p.divert(`path.includes("hello")`, `real(path, init).then((r) => r.json()).then((hello) => Response.json({...hello, signer: hello.signer && "newer"}))`)
+	p.See("it would reload")
+}

@@ -104,10 +104,12 @@ type greeting struct {
 	Log   wire.Hash `json:"log"`
 	// Request is empty until the browser is paired.
 	Request string `json:"request"`
+	// Signer changes with an upgrade, upon which an open page loads itself again.
+	Signer string `json:"signer"`
 }
 
 func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
-	g := greeting{Admin: d.cfg.Admin, Log: d.log}
+	g := greeting{Admin: d.cfg.Admin, Log: d.log, Signer: d.signerTag()}
 	if request, ok := d.pairingDir.admits(tokenOf(r)); ok {
 		g.Request = request.String()
 	} else if !d.pairingDir.invited(tokenOf(r)) {

@@ -179,6 +179,22 @@ func (d *Desk) serves(ctx context.Context, key wire.Key) error {
 	return r.CheckDesk(here)
 }
 
+// signerTag tells one installed signer from another. It is empty if there is none.
+func (d *Desk) signerTag() string {
+	info, err := os.Stat(filepath.Join(d.cfg.Signer, signerFile))
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf(`"%d-%d"`, info.Size(), info.ModTime().UnixNano())
+}
+
+// serveSigner lets a browser keep a file by its tag alone, since a newer release's may have the older date.
+func (d *Desk) serveSigner(w http.ResponseWriter, r *http.Request, name string) {
+	r.Header.Del("If-Modified-Since")
+	w.Header().Set("ETag", d.signerTag())
+	http.ServeFile(w, r, filepath.Join(d.cfg.Signer, name))
+}
+
 func (d *Desk) route() {
 	web, err := fs.Sub(embedded, "web")
 	if err != nil {
@@ -188,12 +204,12 @@ func (d *Desk) route() {
 	d.mux.Handle("GET /", http.FileServerFS(web))
 	d.mux.Handle("GET /common/", http.StripPrefix("/common", http.FileServerFS(console.Assets())))
 	d.mux.HandleFunc("GET /wasm_exec.js", func(w http.ResponseWriter, r *http.Request) {
-		http.ServeFile(w, r, filepath.Join(d.cfg.Signer, loaderFile))
+		d.serveSigner(w, r, loaderFile)
 	})
 	d.mux.HandleFunc("GET /signer.wasm", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/wasm")
 		w.Header().Set("Content-Encoding", "gzip")
-		http.ServeFile(w, r, filepath.Join(d.cfg.Signer, signerFile))
+		d.serveSigner(w, r, signerFile)
 	})
 	d.routeCalls()
 }

@@ -28,6 +28,8 @@ search.onsubmit = (event) => {
 let screen, held, synced, passkeyID, signing;
 // entered is a search that is to open its device, if it finds just one.
 let entered;
+// installed names the signer that the desk had when this page was loaded.
+let installed;
 let wake = () => {};
 
 // shown holds the cards of the last state, and trouble says why that may be out of date.
@@ -147,7 +149,10 @@ async function refresh() {
   }
   let unsettled; // a desk that takes no record can still show a theft
   if (!synced || (await unsent())) {
-    document.getElementById("whose").textContent = (await desk("hello")).admin;
+    const { admin, signer } = await desk("hello");
+    installed ??= signer;
+    if (signer !== installed) return location.reload();
+    document.getElementById("whose").textContent = admin;
     passkeyID = await get("passkey");
     if (!synced && (await recallIfSettled())) alert("action", "warn", "the approval that was kept on this phone was not sent, because what it answered no longer waits");
     delivered = (await sync().catch((error) => (error.status === 422 ? void (unsettled = error) : Promise.reject(error)))) ?? delivered;
