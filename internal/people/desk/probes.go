@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/network/route"
 )
 
 // A probe asks the network something in the background, while a page wants to know, so that no state waits for it.
@@ -99,10 +101,17 @@ func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context)
 		return isMember && ok && !self.Shares(other)
 	}
 	var linked []wire.Key
+	here := []wire.Key{status.Key}
 	for _, link := range lists.Filter(status.Links, func(link api.Link) bool { return link.Voucher }) {
 		linked = append(linked, link.Key)
+		if strings.HasPrefix(link.Path, string(route.LAN)) {
+			here = append(here, link.Key)
+		}
 	}
 	far := lists.Filter(r.Authority().Vouchers, func(key wire.Key) bool { return elsewhere(key) && !l.Barred(key) })
+	if len(far) == 0 { // one network may span several sites
+		far = vouchersApartFrom(l, here)
+	}
 	if len(far) > 0 {
 		linked = lists.Among(linked, far)
 	}
@@ -114,6 +123,19 @@ func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context)
 		}
 		return len(linked)+len(far) > 0 || len(status.Links) == 0 && status.Members > 1, nil
 	}
+}
+
+// vouchersApartFrom lists the vouchers that are neither among some devices nor paired with one.
+func vouchersApartFrom(l *chain.Ledger, devices []wire.Key) []wire.Key {
+	r := l.Roster()
+	principal := func(key wire.Key) wire.Key {
+		if m, ok := r.Member(key); ok {
+			return r.Principal(m).Key
+		}
+		return key
+	}
+	pairs := lists.Set(lists.Map(devices, principal))
+	return lists.Filter(r.Authority().Vouchers, func(key wire.Key) bool { return !pairs[principal(key)] && !l.Barred(key) })
 }
 
 const vetEvery = 3 * time.Second

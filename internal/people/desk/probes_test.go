@@ -64,3 +64,20 @@ func TestADeskThatReachesOnlyItsOwnGatewayIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestADeskIsCutOffThoughEverySiteSharesItsNetwork(t *testing.T) {
+	devices := chaintest.Clinics(3, 2)
+	for i := range devices {
+		devices[i].Networks = []string{"clinic-1"}
+	}
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: devices})
+	gateway := org.Key("clinic-1-gateway")
+	status := api.Status{Key: org.Key("clinic-1-device-1"), Members: 6, Links: []api.Link{{Key: gateway, Voucher: true, Path: "lan 192.168.1.2:41820"}}}
+	far := lists.Without(org.Head.Roster.Authority().Vouchers, []wire.Key{gateway})
+	for silent := range len(far) + 1 {
+		d := &Desk{cfg: Config{Device: gateways{silent: far[:silent]}}}
+		if alone, err := d.silence(status, org.Ledger())(t.Context()); alone != (silent == len(far)) || err != nil {
+			t.Errorf("with %d of %d other sites silent, alone is %t: %v", silent, len(far), alone, err)
+		}
+	}
+}
