@@ -45,5 +45,5 @@ The same holds for an admin's disk that goes back to a snapshot, or a FAT stick 
 
 ## In the simulator
 
-`TestRestores` restores any number of vouchers, and checks every promise but recovery. Of 200 such storms none broke a promise of safety.
-But 20 landed no further change, and 9 left no voucher with the whole history. Those of the 20 that were read had two saved entries for one position, and the simulator's admins do not reseat.
+`TestRestores` restores any number of vouchers, has the admins follow the runbook, and checks every promise. At first [one storm in ten landed no further change](bugs/restored-vouchers-seal-neither-of-two-saved-entries.md).
+In 9 of 200 the oldest entries were on no disk any more, so a voucher must fetch only those that some member holds.

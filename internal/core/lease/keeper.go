@@ -284,7 +284,7 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 // answer is the standing that this device gives to one that asks.
 func (k *Keeper) answer() Standing {
 	if k.forgetful() {
-		return Standing{Digest: unsure}
+		return Standing{Position: k.facts.Standing.Position, Head: k.facts.Standing.Head, Digest: unsure}
 	}
 	s := k.standingAt(k.vouchedClock(), k.now.Boot)
 	if k.cfg.Restored && k.plain(k.self) {

@@ -102,3 +102,8 @@ func (d doubts) endWith(n *chain.Node) bool {
 	extends := func(other *chain.Node) bool { return d.ledger.Extends(n.Ref(), other.Ref()) }
 	return !d.unheld && d.heardEnough(d.ledger.Head()) && lists.Every(d.held, extends)
 }
+
+// allSaved reports whether no admin's word could lessen the doubts.
+func (d doubts) allSaved() bool {
+	return !d.unheld && lists.Every(d.held, func(n *chain.Node) bool { return n.Saved })
+}

@@ -164,7 +164,8 @@ func (v *vouching) unprovenWarnings() []string {
 	}
 	if entries := lists.Filter(l.Nodes(), signed); len(entries) > 0 && !slices.ContainsFunc(entries, doubts.endWith) {
 		warnings = append(warnings, "the admins have signed, but another entry may have been accepted before the restore; "+
-			"connect a device that holds the newer log, or approve what waits, or have more admins sign here, or run 'qmesh reseat' here")
+			"connect a device that holds the newer log, or approve what waits, or have more admins sign here, or run 'qmesh reseat' here; "+
+			"if all the admins have signed here, switch on or remove every device, and remove any that a waiting change adds")
 	}
 	return warnings
 }

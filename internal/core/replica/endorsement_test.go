@@ -309,3 +309,25 @@ func TestRestoredVouchersThatStartLateFollowTheNextChange(t *testing.T) {
 	first.voteInTurn(chaintest.Child(signed, m.org.Add(newcomer("newer"))), first.time().Wall, m.org.Admins[:5]...)
 	m.await("all renew", time.Minute, every((*device).leased, gateways...))
 }
+
+func TestSavedRivalsAreSealedOnceNoDeviceHasAcceptedOne(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	gateways, laptops := m.clinics(1, 3)
+	g, admins := gateways[0], m.org.Admins
+	g.restore(g.disk.Backup())
+	m.link(g, laptops...)
+	then := g.time().Wall.Add(-time.Hour)
+	first := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	second := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: []wire.Hash{first.Hash}}, chain.Body{Changes: first.Changes})
+	g.voteInTurn(first, then, admins[:5]...)
+	g.voteInTurn(second, then, admins[:5]...)
+	if g.attendedBy(admins[:5]...); m.run(time.Minute, g.leased) {
+		t.Fatal("it has a lease, though the new device may have accepted either")
+	}
+	m.isolate(g, laptops[0])
+	if g.take(m.order("new")); m.run(time.Minute, g.leased) {
+		t.Fatal("it has a lease, though a laptop that is off may have accepted either")
+	}
+	m.tamper = nil
+	m.await("it has a lease", 10*time.Second, g.leased)
+}

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/lease"
+	"qmesh/internal/core/roster"
 )
 
 // restoreLasts is how long before a start a restore can still be dated by its files.
@@ -31,9 +34,14 @@ func (v *vouching) mustered() (witnesses int, ok bool) {
 	unwitnessed := heard == 0 && len(set.Keys)-len(v.keeper.Recovering(v.r.now.Boot)) < set.Q
 	signedElsewhere := unwitnessed && len(v.signedSince(v.restoredAt())) > 0
 	partnered := len(set.Keys) == 2 && heard > 0
-	m := v.keeper.Muster(signedElsewhere || partnered)
+	tied := v.tied()
+	m := v.keeper.Muster(signedElsewhere || partnered || tied)
 	if m.Ahead {
 		return 1, e.given
+	}
+	if tied && m.Whole {
+		e.given, e.alone, e.parent = true, true, v.r.position()+1
+		return 0, true
 	}
 	if entries := v.datedBy(m); len(entries) > 0 {
 		e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
@@ -52,4 +60,26 @@ func (v *vouching) datedBy(m lease.Muster) []*chain.Node {
 		return v.signedSince(v.restoredAt() + m.Lag)
 	}
 	return v.signedSince(v.endorsement.started + m.Lag)
+}
+
+// tied reports whether the admins have said all that they can, and it is still in doubt which of some rivals was sealed.
+// No reseat can pass those over. But if no device has accepted any, either may be sealed, and the log carries the rest.
+func (v *vouching) tied() bool {
+	l := v.r.ledger
+	sealable := func(n *chain.Node) bool { _, ok := l.Ballot(n); return ok }
+	if len(v.endorsement.attended) < l.Roster().Authority().K || !slices.ContainsFunc(l.Nodes(), sealable) {
+		return false
+	}
+	attended := func(admin roster.Admin) bool { _, ok := v.endorsement.attended[admin.Key]; return ok }
+	d := v.doubts(noVote)
+	if !d.allSaved() && !lists.Every(l.Roster().Authority().Admins, attended) {
+		return false
+	}
+	return d.heardEnough(l.Head()) && lists.Every(lists.Filter(d.held, sealable), d.heardEnough) && !slices.ContainsFunc(d.held, v.enrols)
+}
+
+// enrols reports whether an entry adds a device that may have accepted it, and that no muster can ask.
+func (v *vouching) enrols(n *chain.Node) bool {
+	unasked := func(m roster.Member) bool { return !m.Phone() && !v.member(m.Key) && !v.r.isBarred(m.Key) }
+	return slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return slices.ContainsFunc(c.Add, unasked) })
 }

@@ -186,6 +186,9 @@ func (w *world) landChange() bool {
 			}
 		}
 		w.followTheRunbook()
+		if stuck == 2 {
+			w.removeNewcomers()
+		}
 		if stuck++; len(w.oracle.chain) > before {
 			stuck = 0
 		} else {
@@ -273,7 +276,7 @@ func (w *world) checkService() {
 				lacks = "a lease"
 			case openable && (len(v.Secrets) == 0 || v.Secrets[0].Epoch < newest.Epoch):
 				lacks = "the newest secret"
-			case v.IsVoucher(late.key) && late.ledger().Floor() > 0 && !w.plans.disaster && w.spareFaults() == w.tolerated():
+			case v.IsVoucher(late.key) && w.lacksHistory(late) && !w.plans.disaster && w.spareFaults() == w.tolerated():
 				lacks = "the whole log"
 			default:
 				continue

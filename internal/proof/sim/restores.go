@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
+
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
+	"qmesh/internal/core/signer"
 )
 
 // restoreVouchers backs some vouchers up, or restores them together. Each notices, so none counts as a fault, however many they are.
@@ -68,4 +72,33 @@ func (w *world) followTheRunbook() {
 			a.attend(at)
 		}
 	}
+}
+
+// removeNewcomers is the runbook's last step, for restored vouchers that still cannot tell which entry they sealed.
+func (w *world) removeNewcomers() {
+	waits := func(n *node) bool {
+		return w.Restores && n.usable() && slices.Contains(n.r.Recovering(n.clock()), n.key)
+	}
+	for _, at := range filter(w.members(), waits) {
+		for _, n := range w.plans.enrolled {
+			if _, member := at.view.Roster.Member(n.key); member || at.view.IsBarred(n.key) {
+				continue
+			}
+			n.stolen = true
+			w.seen["newcomers removed after a restore"]++
+			for _, a := range filter(w.admins, func(a *admin) bool { return a.present() && a.serves(at) }) {
+				_ = a.sit(at, func(s *signer.Session) signer.Options {
+					a.want(s, signer.Proposal{Change: roster.Change{Remove: []wire.Key{n.key}}})
+					return signer.Options{}
+				})
+			}
+		}
+	}
+}
+
+// lacksHistory reports whether a voucher lacks old entries. After restores, the next of them may be on no disk.
+func (w *world) lacksHistory(voucher *node) bool {
+	floor := voucher.ledger().Floor()
+	holds := func(n *node) bool { _, held := n.ledger().Record(floor - 1); return held }
+	return floor > 0 && (!w.Restores || slices.ContainsFunc(w.members(), holds))
 }

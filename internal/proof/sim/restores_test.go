@@ -11,8 +11,6 @@ import (
 
 var restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
 
-// This checks every promise but recovery. About one storm in ten leaves two saved entries, either of which
-// the vouchers may have sealed, and its admins do not reseat. Others leave no voucher with the oldest entries.
 // With -seed, this prints one storm's trace.
 func TestRestores(t *testing.T) {
 	if testing.Short() {
@@ -33,7 +31,7 @@ func TestRestores(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := runRestores(seed, trace)
-			if attendances.Add(int64(r.Seen["attendances"])); r.Failure != nil && r.Failure.Promise != Recovers {
+			if attendances.Add(int64(r.Seen["attendances"])); r.Failure != nil {
 				t.Errorf("seed %d: %v", seed, r.Failure)
 			}
 		})
