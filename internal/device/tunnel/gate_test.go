@@ -2,7 +2,6 @@ package tunnel_test
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -156,19 +155,25 @@ func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 func TestAPhoneCannotReachTheDaemonsPortThroughItsOwnTunnel(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		s := NewStock(t)
-		plain := Datagram(s.Member.Addr, s.Gateway.Member.Addr)
-		header.UDP(header.IPv4(plain).Payload()).SetDestinationPort(s.Gateway.LocalAddr().Port())
-		keepalive := [wg.Overhead]byte{byte(wg.Transport)}
-		wrapped := header.IPv4(slices.Concat(plain[:header.IPv4MinimumSize+header.UDPMinimumSize], keepalive[:]))
-		wrapped.SetTotalLength(uint16(len(wrapped)))
-		header.UDP(wrapped.Payload()).SetLength(wrapped.PayloadLength())
-		s.TUN.Outbound <- wrapped
-		if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr) != 1 {
-			t.Errorf("%d of its two datagrams arrived", s.Gateway.GotFrom(s.Member.Addr))
-		}
-		s.TUN.Outbound <- plain
-		if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr) != 3 {
-			t.Error("another protocol on that port number was dropped")
+		own, lan := s.Gateway.Member, netip.MustParsePrefix("192.168.1.0/24")
+		s.Gateway.Publish(func(v *view.View) {
+			v.Roster, _ = v.Roster.Apply(roster.Change{Edit: []roster.MemberEdit{{Key: own.Key, AddRoutes: []netip.Prefix{lan}}}})
+		})
+		for _, to := range []netip.Addr{own.Addr, lan.Addr().Next()} {
+			for _, first := range []byte{byte(wg.Transport), 0xc0} {
+				packet, before := Datagram(s.Member.Addr, to), s.Gateway.GotFrom(s.Member.Addr)
+				datagram := header.UDP(header.IPv4(packet).Payload())
+				datagram.SetDestinationPort(s.Gateway.LocalAddr().Port())
+				datagram.Payload()[0] = first
+				s.TUN.Outbound <- packet
+				want := 1
+				if to != own.Addr && first != byte(wg.Transport) {
+					want++ // as QUIC to a routed server
+				}
+				if s.SendUp(time.Second); s.Gateway.GotFrom(s.Member.Addr)-before != want {
+					t.Errorf("to %s, beginning with %#x: %d datagrams arrived, want %d", to, first, s.Gateway.GotFrom(s.Member.Addr)-before, want)
+				}
+			}
 		}
 	})
 }

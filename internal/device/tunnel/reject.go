@@ -30,7 +30,11 @@ func (t *Tunnel) loopedByPhone(verdict *policy.Verdict, packet []byte) bool {
 		return false
 	}
 	body, ok := ippacket.Payload(packet, policy.UDP, header.UDPMinimumSize)
-	return ok && header.UDP(body).DestinationPort() == t.port && wg.KindOf(header.UDP(body).Payload()) != wg.Malformed
+	if !ok || header.UDP(body).DestinationPort() != t.port {
+		return false
+	}
+	// A routed address may be this machine's, or that of a server with another use for the port.
+	return ippacket.Addr(header.IPv4(packet).DestinationAddress()) == t.filter.Self() || wg.KindOf(header.UDP(body).Payload()) != wg.Malformed
 }
 
 // refuseLocal disposes of a packet from this device's stack that cannot leave.
