@@ -136,6 +136,18 @@ func TestAnUnknownNameIsNoFailureThoughTheCarrierComesLate(t *testing.T) {
 	rig.WantText(t, gateway.Run("dig", "nobody.clinic.qmesh.internal"), "NXDOMAIN")
 }
 
+func TestTheMeshsLinksSendNoLLMNR(t *testing.T) {
+	t.Parallel()
+	gateway := ns.NewMesh(t, 1).Gateway
+	gateway.Daemon.Stop(os.Kill)
+	rig.StartResolved(t, gateway.Host, "LLMNR=yes")
+	gateway.Up()
+	rig.Resolves(t, gateway.Host, gateway.Addr, "gateway.clinic.qmesh.internal")
+	for _, link := range []string{"qmesh-names", "qmesh0"} {
+		rig.WantText(t, gateway.Run("resolvectl", "llmnr", link), ": no")
+	}
+}
+
 func TestMeshNamesAreNeverAskedOfTheLANsResolver(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "dig", "nft")

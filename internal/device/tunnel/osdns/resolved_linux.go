@@ -73,6 +73,7 @@ func routeOnly(suffixes ...string) (domains []string) {
 
 // claim overrides the machine's DNSOverTLS and DNSSEC, under which the mesh's names would fail.
 func claim(link, server string, domains []string) error {
+	_ = command.Run("resolvectl", "llmnr", link, "no") // names work without, but the guards would report its multicasts as leaks
 	domains = slices.Insert(slices.Clone(domains), 0, "domain")
 	for _, setting := range [][]string{domains, {"default-route", "no"}, {"dnsovertls", "no"}, {"dnssec", "no"}, {"dns", server}} {
 		if err := command.Run("resolvectl", slices.Insert(setting, 1, link)...); err != nil {
