@@ -24,6 +24,13 @@ var unixNames = map[syscall.Errno]syscall.Errno{
 	windows.ERROR_DISK_FULL:           syscall.ENOSPC,
 	windows.ERROR_HANDLE_DISK_FULL:    syscall.ENOSPC,
 	windows.ERROR_DISK_QUOTA_EXCEEDED: syscall.EDQUOT,
+
+	windows.ERROR_WRITE_PROTECT:         syscall.EROFS,
+	windows.ERROR_CRC:                   syscall.EIO,
+	windows.ERROR_IO_DEVICE:             syscall.EIO,
+	windows.ERROR_READ_FAULT:            syscall.EIO,
+	windows.ERROR_WRITE_FAULT:           syscall.EIO,
+	windows.ERROR_DEVICE_HARDWARE_ERROR: syscall.EIO,
 }
 
 func unixName(number syscall.Errno) syscall.Errno { return cmp.Or(unixNames[number], number) }

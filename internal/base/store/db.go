@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/wire"
 )
 
@@ -95,7 +96,7 @@ func (db *DB) openFile() error {
 	switch db.file = (diskFile{f, f}); {
 	case heldByAnother(err):
 		return ErrBusy
-	case errors.Is(err, syscall.EROFS):
+	case errno.Is(err, syscall.EROFS):
 		db.file.opened, err = os.Open(db.name)
 	}
 	return err
@@ -116,7 +117,7 @@ func (db *DB) load(patience time.Duration) error {
 		return err
 	}
 	*j = journal{reader: f, file: &db.file, size: info.Size(), allowance: leastAppended, newSalt: rand.Int64}
-	if err := j.load(); errors.Is(err, syscall.EIO) {
+	if err := j.load(); errno.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
 	} else if err != nil {
 		return err

@@ -6,13 +6,15 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"qmesh/internal/base/errno"
 )
 
 // A worn card turns read-only, or fails each write. What it holds is then the state from before that moment,
 // and the device may have barred keys since. So a database that is found on such a disk opens as a Copy.
 
 // Worn reports whether a write failed in a way that making room cannot mend.
-func Worn(err error) bool { return errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) }
+func Worn(err error) bool { return errno.Is(err, syscall.EROFS, syscall.EIO) }
 
 // A diskFile is a file that may have been opened on a read-only disk. Each write then tries to open it for writing.
 type diskFile struct {
