@@ -53,6 +53,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "An admin signed twice. Run qmesh pending."}
 
+      - alert: QmeshLogForked
+        expr: qmesh_log_forked == 1
+        labels: {severity: critical}
+        annotations: {summary: "Devices disagree about who belongs. Run qmesh status."}
+
       - alert: QmeshLogLag
         expr: qmesh_log_lag_entries > 0
         for: 10m

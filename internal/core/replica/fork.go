@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
@@ -18,15 +20,27 @@ func (v *vouching) noticeFork(from wire.Key, m *lease.Message) {
 		theirs = m.Reply.Grant.Standing
 	}
 	l := v.r.ledger
-	if theirs.Head == (wire.Hash{}) || theirs.Head == l.Head().Hash {
+	if theirs.Head == l.Head().Hash {
+		delete(v.forks, from)
 		return
 	}
-	if theirs.Position > v.r.position() || !l.Roster().Authority().IsVoucher(from) {
+	if theirs.Head == (wire.Hash{}) || theirs.Position > v.r.position() || !l.Roster().Authority().IsVoucher(from) {
 		return
 	}
 	if ours, held := l.Record(theirs.Position); held && ours.Entry.Header.Hash() != theirs.Head {
-		v.r.problem(fmt.Errorf("the log has FORKED: at position %d this device has accepted %s, and the voucher %s has accepted %s; "+
+		v.forks[from] = fmt.Errorf("the log has FORKED: at position %d this device has accepted %s, and the voucher %s has accepted %s; "+
 			"devices now disagree about who belongs, so compare 'qmesh log' at both, and sign nothing but removals",
-			theirs.Position, ours.Entry.Header.Hash().Short(), l.Roster().Label(from), theirs.Head.Short()))
+			theirs.Position, ours.Entry.Header.Hash().Short(), l.Roster().Label(from), theirs.Head.Short())
+		v.r.problem(v.forks[from])
 	}
+}
+
+// Fork describes a fork, for as long as the voucher that showed it serves and has not come to agree. It is nil if there is none.
+func (r *Replica) Fork() error {
+	for _, voucher := range slices.SortedFunc(maps.Keys(r.v.forks), wire.Key.Compare) {
+		if r.v.member(voucher) {
+			return r.v.forks[voucher]
+		}
+	}
+	return nil
 }

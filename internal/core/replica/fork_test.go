@@ -15,4 +15,10 @@ func TestADeviceSaysThatItsVoucherHasAcceptedAnotherEntry(t *testing.T) {
 	d := m.start(laptop(1, 1))
 	m.link(d, g)
 	m.await("it says so", time.Minute, func() bool { return strings.Contains(d.Stats().Problem, "FORKED: at position 1") })
+	if m.run(time.Hour, nil); d.Fork() == nil {
+		t.Error("it has stopped saying so")
+	}
+	if d.take(m.order(gateway(1))); d.Fork() != nil {
+		t.Error("it still heeds a voucher that is removed")
+	}
 }

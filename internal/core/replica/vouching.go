@@ -64,10 +64,12 @@ type vouching struct {
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
 	alone, sealed wire.Hash
 	endorsement   endorsement
+	// forks holds, by voucher, how its accepted log differs from this device's.
+	forks map[wire.Key]error
 }
 
 func openVouching(r *Replica, now clock.Time) error {
-	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: newEndorsement(r.ledger, now.Boot)}
+	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: newEndorsement(r.ledger, now.Boot), forks: map[wire.Key]error{}}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}

@@ -42,6 +42,8 @@ type Status struct {
 	Waiting   int      `json:"waiting"`
 	Frozen    bool     `json:"frozen"`
 	Convicted []string `json:"convicted"`
+	// Forked means that a voucher has accepted another entry than this device at some position.
+	Forked bool `json:"forked,omitempty"`
 	// Reported names the devices with an open report, and Removing those whose removal waits for more admins.
 	Reported []string `json:"reported"`
 	Removing []string `json:"removing"`

@@ -94,6 +94,12 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 			s.Warnings = append(s.Warnings, signer.OutdatedWarning(device))
 		}
 	}
+	if fork := r.Fork(); fork != nil {
+		s.Forked = true
+		if fork.Error() != r.Stats().Problem { // which is shown anyway
+			s.Warnings = append(s.Warnings, fork.Error())
+		}
+	}
 	if warning := signer.FormerPower(r.Ledger()); warning != "" {
 		s.Warnings = append(s.Warnings, warning)
 	}

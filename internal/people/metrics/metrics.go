@@ -55,6 +55,7 @@ func Format(s *api.Status) []byte {
 	p.gauge("log_unsealed_entries", "Saved entries that no seal covers yet.", ahead(s.Saved, s.Position))
 	p.gauge("log_unsynced_entries", "Accepted entries that are not on disk yet.", ahead(s.Position, s.Durable))
 	p.gauge("log_frozen", "1 while proof of double-signing freezes the log.", flag(s.Frozen))
+	p.gauge("log_forked", "1 while a voucher's accepted log differs from this device's.", flag(s.Forked))
 	p.gauge("waiting_changes", "Changes that wait for admins.", float64(s.Waiting))
 	p.gauge("waiting_removals", "Devices whose removal waits for more admins.", float64(len(s.Removing)))
 	p.gauge("reported_devices", "Devices that a member has asked the admins to remove.", float64(len(s.Reported)))

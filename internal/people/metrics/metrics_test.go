@@ -38,7 +38,7 @@ func scrape(t *testing.T, s *api.Status) map[string]float64 {
 
 func TestPrometheusReadsTheStatus(t *testing.T) {
 	got := scrape(t, &api.Status{
-		Version: "1.2", Member: true, Position: 25_000, Durable: 24_999, Heard: 25_007, Frozen: true,
+		Version: "1.2", Member: true, Position: 25_000, Durable: 24_999, Heard: 25_007, Frozen: true, Forked: true,
 		Lease: api.LeaseValid, LeaseLeft: 90.5,
 		Sites: []api.Site{
 			{Network: "a", Voucher: "a1", Health: "dark", Heard: new(120.0), Release: awkward}, {Network: "a", Voucher: "a2", Health: "dark"},
@@ -48,7 +48,7 @@ func TestPrometheusReadsTheStatus(t *testing.T) {
 	})
 	for key, want := range map[string]float64{
 		"qmesh_member": 1, "qmesh_log_position": 25_000, "qmesh_log_lag_entries": 7, "qmesh_log_unsealed_entries": 0,
-		"qmesh_log_unsynced_entries": 1, "qmesh_log_frozen": 1, "qmesh_lease_remaining_seconds": 90.5,
+		"qmesh_log_unsynced_entries": 1, "qmesh_log_frozen": 1, "qmesh_log_forked": 1, "qmesh_lease_remaining_seconds": 90.5,
 		"qmesh_site_health/a/dark": 1, "qmesh_site_heard_seconds/a/a1": 120, "qmesh_site_devices_up/b": 7, "qmesh_site_release_info/a/a1/" + awkward: 1,
 		"qmesh_tunnel_bytes_total/out": 1 << 40, "qmesh_refusals_total/" + awkward: 3, "qmesh_build_info/1.2": 1,
 	} {

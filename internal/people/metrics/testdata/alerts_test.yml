@@ -12,6 +12,7 @@ tests:
       - {series: 'qmesh_member{instance="not-admitted"}', values: 0x70}
       - {series: 'qmesh_lease_valid{instance="not-admitted"}', values: 0x70}
       - {series: 'qmesh_log_frozen{instance="frozen"}', values: 0x10 1x60}
+      - {series: 'qmesh_log_forked{instance="forked"}', values: 0x10 1x60}
       - {series: 'qmesh_log_unsealed_entries{instance="frozen"}', values: 0x10 1x60}
       - {series: 'qmesh_log_frozen{instance="stalled"}', values: 0x70}
       - {series: 'qmesh_log_unsealed_entries{instance="stalled"}', values: 0x10 2x60}
@@ -36,6 +37,7 @@ tests:
           - {labels: '{alertname="QmeshSiteDark",instance="watching"}', value: 1}
           - {labels: '{alertname="QmeshSiteDegraded",instance="watching"}', value: 1}
           - {labels: '{alertname="QmeshLogFrozen",instance="frozen"}', value: 1}
+          - {labels: '{alertname="QmeshLogForked",instance="forked"}', value: 1}
           - {labels: '{alertname="QmeshSealStalled",instance="stalled"}', value: 1}
           - {labels: '{alertname="QmeshLogLag",instance="behind"}', value: 1}
           - {labels: '{alertname="QmeshDiskStuck",instance="full"}', value: 1}
