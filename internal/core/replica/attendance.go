@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -47,18 +48,49 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 
 // Forgot notes that an admin's vote record is as old as this disk may be, so that the admin's word shows nothing.
 // It returns the admins who may remember more, for as long as this device must wait for them.
-func (r *Replica) Forgot(now clock.Time, admin wire.Key) (awaited []wire.Key) {
+// Other vouchers may trust the key once it is recovered. So that waits too for the other admins to save what may be lost, if they can.
+func (r *Replica) Forgot(now clock.Time, admin wire.Key) (awaited []wire.Key, _ error) {
 	if r.ledger.Empty() || !r.v.unprovenSealer() || !r.mayAttend(admin) {
-		return nil
+		return nil, nil
 	}
 	r.begin(now)
 	defer r.finish()
-	if _, attended := r.v.endorsement.attended[admin]; !attended && !slices.Contains(r.restoration.forgot, admin) {
-		r.restoration.forgot = append(r.restoration.forgot, admin)
-		r.put(forgotKey, wire.Encode(r.restoration.forgot))
-		r.v.soon()
+	r.noteForgot(admin)
+	a := r.ledger.Roster().Authority()
+	r.tellForgot(a.Sealers()...)
+	d := r.v.doubts(noVote)
+	awaited = d.awaited(r.ledger.Head())
+	if kept := len(a.Admins) - len(lists.Filter(d.forgot, a.IsAdmin)); len(awaited) == 0 && kept >= a.K && !d.allSaved() {
+		return nil, errInDoubt
 	}
-	return r.v.doubts(noVote).awaited(r.ledger.Head())
+	return awaited, nil
+}
+
+var errInDoubt = errors.New("this voucher was restored too, and this key's forgotten vote may have completed a change; " +
+	"have the other admins approve what waits or sign here, and then run this again")
+
+func (r *Replica) noteForgot(admins ...wire.Key) {
+	for _, admin := range lists.Filter(admins, r.mayAttend) {
+		if _, attended := r.v.endorsement.attended[admin]; !attended && !slices.Contains(r.restoration.forgot, admin) {
+			r.restoration.forgot = append(r.restoration.forgot, admin)
+			r.put(forgotKey, wire.Encode(r.restoration.forgot))
+			r.v.soon()
+		}
+	}
+}
+
+func (r *Replica) tellForgot(sealers ...wire.Key) {
+	for _, key := range sealers {
+		if key != r.self && len(r.restoration.forgot) > 0 && !r.restoration.dropped {
+			r.sendDirect(key, VoucherMessage{Forgot: r.restoration.forgot}.Frame())
+		}
+	}
+}
+
+func (v *vouching) toldForgot(from wire.Key, admins []wire.Key) {
+	if v.unprovenSealer() && v.r.ledger.Roster().Authority().IsSealer(from) {
+		v.r.noteForgot(admins...)
+	}
 }
 
 func (r *Replica) mayAttend(admin wire.Key) bool {

@@ -246,7 +246,7 @@ func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	admins, fresh := m.org.Admins, m.opener()
-	g.Forgot(g.time(), admins[0].Public())
+	_, _ = g.Forgot(g.time(), admins[0].Public())
 	g.drain()
 	m.run(time.Second, nil)
 	m.restart(g)
@@ -330,4 +330,21 @@ func TestSavedRivalsAreSealedOnceNoDeviceHasAcceptedOne(t *testing.T) {
 	}
 	m.tamper = nil
 	m.await("it has a lease", 10*time.Second, g.leased)
+}
+
+func TestRestoredVouchersTellEachOtherWhoseRecordIsOld(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	gateways, _ := m.clinics(3, 1)
+	for i, g := range gateways {
+		if g.restore(g.disk.Backup()); i == 0 {
+			_, _ = g.Forgot(g.time(), m.org.Admins[0].Public())
+			g.drain()
+		}
+	}
+	m.link(gateways[1], gateways[0], gateways[2])
+	m.run(10*time.Second, nil)
+	gateways[1].voteInTurn(m.opener(), gateways[1].time().Wall, m.org.Admins[:5]...)
+	if m.run(time.Minute, gateways[1].leased) {
+		t.Error("it has a lease, though that admin and the four absent ones may have saved an entry")
+	}
 }

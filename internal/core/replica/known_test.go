@@ -18,7 +18,7 @@ func TestKnownIssueALossIsUnseenIfTheVoteRecordsAreAsOld(t *testing.T) {
 	laptops[0].crash()
 	g.restore(backup)
 	for _, admin := range m.org.Admins {
-		g.Forgot(g.time(), admin.Public())
+		_, _ = g.Forgot(g.time(), admin.Public())
 	}
 	g.voteInTurn(rival, g.time().Wall, m.org.Admins[:5]...)
 	if !m.run(time.Minute, func() bool { return g.view.Head == rival.Hash }) {

@@ -70,8 +70,8 @@ func (v *vouching) tied() bool {
 	if len(v.endorsement.attended) < l.Roster().Authority().K || !slices.ContainsFunc(l.Nodes(), sealable) {
 		return false
 	}
-	attended := func(admin roster.Admin) bool { _, ok := v.endorsement.attended[admin.Key]; return ok }
 	d := v.doubts(noVote)
+	attended := func(admin roster.Admin) bool { return d.heard[admin.Key] || slices.Contains(d.forgot, admin.Key) }
 	if !d.allSaved() && !lists.Every(l.Roster().Authority().Admins, attended) {
 		return false
 	}

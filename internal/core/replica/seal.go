@@ -89,6 +89,9 @@ func (v *vouching) receiveReport(from wire.Key, report *seal.Report) error {
 	}
 	switch s := v.seat(report.Set); {
 	case s != nil:
+		if report.Poll != nil {
+			v.r.tellForgot(from)
+		}
 		return s.voucher.Receive(v.r.now.Boot, from, report)
 	case report.Poll == nil:
 	case report.Position < v.r.position():

@@ -27,6 +27,8 @@ type VoucherMessage struct {
 	Ahead   bool                `cbor:"5,keyasint,omitempty"`
 	Reports *reports.Message    `cbor:"10,keyasint,omitempty"`
 	Request *delegation.Request `cbor:"12,keyasint,omitempty"`
+	// Forgot names the admins who have told a restored sealer that their vote records are old.
+	Forgot []wire.Key `cbor:"13,keyasint,omitempty"`
 }
 
 // Frame returns the message for a peer's Receive.
@@ -149,6 +151,8 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		v.ring.Receive(from, *m.Secret)
 	case m.Receipt != nil:
 		return v.receipts.Receive(now.Boot, from, *m.Receipt)
+	case len(m.Forgot) > 0:
+		v.toldForgot(from, m.Forgot)
 	case m.Request != nil:
 		return v.board.Receive(now.Boot, from, *m.Request)
 	default:

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 
 	"qmesh/internal/base/clock"
@@ -27,9 +28,6 @@ func (d *Daemon) Attend(_ context.Context, a seal.Attendance) error {
 
 // Forgot implements api.Service.
 func (d *Daemon) Forgot(ctx context.Context, admin wire.Key) ([]wire.Key, error) {
-	awaited, err := ask(d, func(r *replica.Replica, now clock.Time) ([]wire.Key, error) { return r.Forgot(now, admin), nil })
-	if err != nil {
-		return nil, err
-	}
-	return awaited, d.flush(ctx)
+	awaited, err := ask(d, func(r *replica.Replica, now clock.Time) ([]wire.Key, error) { return r.Forgot(now, admin) })
+	return awaited, cmp.Or(err, d.flush(ctx))
 }
