@@ -227,6 +227,19 @@ func TestAMachineThatCannotForwardIsNotReadyAndYields(t *testing.T) {
 	}
 }
 
+func TestALapsedStandbyIsNotReady(t *testing.T) {
+	w := newWorld(t)
+	for _, lease := range []time.Duration{0, time.Hour} {
+		w.spare.view.LeaseEnd = lease
+		w.run(2 * time.Second)
+		for _, r := range []Report{w.first.seat.Report(), w.spare.seat.Report()} {
+			if r.Ready != (lease > 0) || r.Ready != (r.Warnings == nil) {
+				t.Errorf("with a lease of %v: %+v", lease, r)
+			}
+		}
+	}
+}
+
 func TestAServiceThatKeepsRestartingIsNotReady(t *testing.T) {
 	w := newWorld(t)
 	for i := range 50 {

@@ -130,7 +130,9 @@ func (s *Seat) trouble(now time.Duration) string {
 		return ""
 	case !s.standing.partnerHeard:
 		return s.partner.Name + " is not answering: check its power, its cable and its daemon"
-	case !s.told.Ready:
+	case s.standing.partner.Leads && s.standing.partner.Fit && !s.standing.own.Fit:
+		return "this machine lacks a lease or a routed LAN that " + s.partner.Name + " has"
+	case !s.told.Ready, s.standing.own.Leads && s.standing.own.Fit && !s.standing.partner.Fit:
 		return s.partner.Name + " is not ready: run 'qmesh status' there"
 	case s.told.Port != s.cfg.Port:
 		return fmt.Sprintf("%s listens on port %d and this device on %d, while a phone knows only one: give both the same --listen", s.partner.Name, s.told.Port, s.cfg.Port)
