@@ -8,4 +8,4 @@
 - **Cost.** Two handshakes with each phone after such a blip, and when a failed leader returns. A blip still pauses roaming phones, for up to 1.7 s in 36 tries.
 - **Test.** `TestALeaderCallsItsPhonesBackAfterItsPartnersBlip` and `TestACallForAPairReplacesOneThatHasGoneUnanswered`.
 
-**Still open.** With the fix, the tester's script held in three runs. In a fourth, on busy cores, the eleventh blip silenced a phone for 15.3 s.
+Pauses of 15 s remained in some runs. They had [another cause](a-phone-answered-one-call-twice.md).

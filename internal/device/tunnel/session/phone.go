@@ -117,6 +117,7 @@ func (t *Table) consumePhoneResponse(id *wg.Identity, b *bare) wire.Refusal {
 	}
 	p.act(func(now time.Duration) {
 		if p.initiating == nil {
+			p.takeSecondAnswer(b.message, now)
 			return
 		}
 		refusal = wire.ErrForged

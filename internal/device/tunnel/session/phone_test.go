@@ -49,6 +49,32 @@ func TestStockWireGuardRekeysWithNoLoss(t *testing.T) {
 	}
 }
 
+func TestAPhoneThatAnswersOneCallTwiceIsCalledAgain(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		key := chaintest.TunnelKey(1, "old")
+		s := NewStock(t, key)
+		s.SendUp(10 * time.Minute)
+		if !s.SendDown(time.Second) {
+			t.Fatal("the gateway cannot call the phone")
+		}
+		var jar wg.Jar
+		jar.Init(wire.TunnelKey(key.PublicKey().Bytes()))
+		_, calls := s.Initiations()
+		for differs := range 2 { // a mere copy of its answer draws no call
+			answer := bytes.Clone(s.Messages(s.Sent, wg.Response)[0])
+			answer[4] ^= byte(differs)
+			s.Gateway.Take(jar.Sign(answer), packet.Remote{Addr: netip.MustParseAddrPort("192.0.2.66:1")})
+			time.Sleep(time.Second)
+			if _, now := s.Initiations(); now != calls+differs {
+				t.Errorf("%d more calls, want %d", now-calls, differs)
+			}
+		}
+		if !s.SendUp(time.Second) || !s.SendDown(time.Second) {
+			t.Error("the phone is lost")
+		}
+	})
+}
+
 func TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled(t *testing.T) {
 	restartBesideAnIdlePhone(t, func(*Stock) {})
 }

@@ -144,6 +144,18 @@ func (p *Peer) settle(now time.Duration) {
 	}
 }
 
+// takeSecondAnswer calls a phone again if it has answered two copies of one call, as the app may when they
+// come at the same moment. It keeps the keys of only one answer, and nothing shows which.
+func (p *Peer) takeSecondAnswer(response []byte, now time.Duration) {
+	s := p.Current(now)
+	if s == nil || !s.ours || now-s.made >= wg.RekeyTimeout {
+		return
+	}
+	if wg.Receiver(response) == s.Local && wg.Sender(response) != s.Remote {
+		p.after(headStart, p.callSoon) // the app ignores a call that follows another too closely
+	}
+}
+
 // answerWithin is how long a packet may go unanswered before p is asked for a new session.
 func (p *Peer) answerWithin() time.Duration {
 	if p.phone && roam.Relayed(*p.remote.Load()) {
