@@ -136,3 +136,6 @@ func checkLength(length, stated int64) error {
 	}
 	return nil
 }
+
+// Accepted returns the part of an export that is sealed.
+func (b Bundle) Accepted() Bundle { return Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Past: b.Past} }

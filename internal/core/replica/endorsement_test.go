@@ -348,3 +348,17 @@ func TestRestoredVouchersTellEachOtherWhoseRecordIsOld(t *testing.T) {
 		t.Error("it has a lease, though that admin and the four absent ones may have saved an entry")
 	}
 }
+
+func TestWhatAKeyKeepsServesABackupOfAnyAge(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	m.org.Fill(200, 0)
+	d := m.start(laptop(1, 1))
+	kept, err := d.Export(d.time(), replica.Accepted)
+	if err == nil {
+		_, err = g.Import(g.time(), kept)
+	}
+	if g.drain(); err != nil || !g.atHead() {
+		t.Errorf("it is at %d: %v", g.view.Position, err)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	Everything What = "everything"
 	// Signing is what an admin's tool needs. It shows nothing as saved that is not on the disk, and no damage keeps it back.
 	Signing What = "signing"
+	// Accepted is a checkpoint that a device can take however far behind it is, and the latest entries.
+	Accepted What = "accepted"
 	// History is every entry from genesis, which only vouchers are sure to hold.
 	History What = "history"
 )
@@ -41,6 +43,8 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 	case Everything:
 		b = r.ledger.Export(false)
 		b.Leases = r.v.exportFile(now)
+	case Accepted:
+		b = r.ledger.Export(false).Accepted()
 	case History:
 		if floor := r.ledger.Floor(); floor > 0 {
 			return nil, fmt.Errorf("%w: this device holds the entries from position %d; export from a voucher that has finished fetching", ErrPartial, floor)

@@ -120,6 +120,8 @@ const (
 	Everything What = "everything"
 	// Signing is what an admin's tool needs, and nothing else.
 	Signing What = "signing"
+	// Accepted is the sealed part of Everything, which an admin keeps beside the key.
+	Accepted What = "accepted"
 	// History is the whole log from genesis, which vouchers keep.
 	History What = "history"
 	// Notes is what the device has noted beside the log, for account.Import. No other device takes it.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,8 +61,16 @@ func (s *sitting) noteAdopted(session *signer.Session) {
 	}
 }
 
-// gatherVotes has a device fetch what waits at every other, or says why some vote may not have reached it. An admin can sign at any daemon.
+// gatherVotes is askDevices, for a record that catches up with no person's word.
 func gatherVotes(ctx context.Context, svc api.Service) error {
+	if err := askDevices(ctx, svc); err != nil {
+		return err
+	}
+	return checkNotRestored(ctx, svc)
+}
+
+// askDevices has a device fetch what waits at every other, or says why some vote may not have reached it. An admin can sign at any daemon.
+func askDevices(ctx context.Context, svc api.Service) error {
 	status, err := svc.Status(ctx)
 	if err != nil {
 		return err
@@ -83,7 +90,7 @@ func gatherVotes(ctx context.Context, svc api.Service) error {
 			}
 		}
 		if len(unheard) == 0 {
-			return cmp.Or(askedAll(l), checkNotRestored(ctx, svc))
+			return askedAll(l)
 		} else if len(unheard) > mostAsked {
 			return errors.New("the mesh is too large to ask every device")
 		}
@@ -114,7 +121,7 @@ func askedAll(l *chain.Ledger) error {
 
 // vouchForVotes asks the owner whether a device holds every vote of theirs, having fetched what it can.
 func (a *app) vouchForVotes(ctx context.Context, svc api.Service, question string) error {
-	if why := gatherVotes(ctx, svc); why != nil {
+	if why := askDevices(ctx, svc); why != nil {
 		a.notef("WARNING: a vote may wait elsewhere, since %s.", failureLine(why))
 	}
 	return a.confirm(ctx, question)

@@ -108,7 +108,7 @@ every device at which you signed lately has been in touch.`,
 				return nil
 			})
 			if err == nil {
-				s.keepCheckpoint()
+				s.keepCheckpoint(ctx)
 			}
 			if kept != "" {
 				a.notef("The damaged record is kept as %s. Approve again whatever you had approved.", kept)

@@ -40,7 +40,7 @@ func (s *sitting) load(ctx context.Context) error {
 		s.ledger, s.key.Verified, err = signer.Verify(b, s.key.Verified)
 	}
 	if err == nil {
-		s.accepted = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Past: b.Past}
+		s.accepted = b.Accepted()
 	}
 	s.loaded = time.Now()
 	return err

@@ -20,8 +20,15 @@ func mustAnswer(a *roster.Authority, restored []wire.Key) int {
 	return min(len(a.Sealers()), 1+seal.Witnesses(len(a.Sealers()), a.Q(), slices.ContainsFunc(restored, a.IsSealer)))
 }
 
-func (s *sitting) keepCheckpoint() {
-	if err := s.key.KeepCheckpoint(s.accepted.Log, s.ledger.Head().Header.Position, s.accepted.Encode); err != nil {
+func (s *sitting) keepCheckpoint(ctx context.Context) {
+	fallback := s.accepted
+	export := func() []byte {
+		if data, err := s.svc.Export(ctx, api.Accepted); err == nil {
+			return data
+		}
+		return fallback.Encode() // all that an earlier release's daemon gives, which serves a device that is not far behind
+	}
+	if err := s.key.KeepCheckpoint(s.accepted.Log, s.ledger.Head().Header.Position, export); err != nil {
 		s.notef("WARNING: this key's copy of the log could not be saved: %s.", failureLine(err))
 	}
 }

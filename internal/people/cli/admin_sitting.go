@@ -331,7 +331,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	} else if err != nil {
 		return result, outcome, s.unrecorded(ctx, result.Bundle, err)
 	}
-	defer s.keepCheckpoint() // which no removal waits for
+	defer s.keepCheckpoint(ctx) // which no removal waits for
 	s.view = session
 	s.noteAdopted(session)
 	if !result.Bundle.Empty() {
