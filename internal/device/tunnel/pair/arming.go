@@ -148,9 +148,13 @@ func (a *arming) callLandmarks() {
 
 // recognise reports whether some link is home's, and none has only strangers. One whose machines are all off says nothing.
 // Beside a link with a shared address and landmarks, nor does one without, which may be a bridge that travels with the machine.
+// An unrouted one counts only where no routed one has landmarks.
 func (a *arming) recognise(found lan, now time.Duration) bool {
+	routed := func(l link) bool { return !slices.Contains(found.unrouted, l.Assigned) }
+	routedTell := slices.ContainsFunc(a.links, func(l link) bool { return routed(l) && len(a.landmarks.in(l.Prefix)) > 0 })
+	tells := func(l link) bool { return routed(l) || !routedTell }
 	shared := func(l link) bool {
-		return slices.ContainsFunc(found.berths, func(b Berth) bool { return b.Own == l.Assigned }) && len(a.landmarks.in(l.Prefix)) > 0
+		return tells(l) && slices.ContainsFunc(found.berths, func(b Berth) bool { return b.Own == l.Assigned }) && len(a.landmarks.in(l.Prefix)) > 0
 	}
 	known, strange, anyCounts := false, false, !slices.ContainsFunc(a.links, shared)
 	for i := range a.links {
@@ -160,7 +164,7 @@ func (a *arming) recognise(found lan, now time.Duration) bool {
 			heard = a.arp.Heard(l.Assigned, now-l.since)
 			l.known = landmarks.among(heard)
 		}
-		if anyCounts || shared(*l) {
+		if anyCounts && tells(*l) || shared(*l) {
 			known, strange = known || l.known, strange || !l.known && len(heard) > 0
 		}
 	}

@@ -421,7 +421,12 @@ func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing
 	if o := w.spare.orders(false, false); len(o.Berths) != 2 || !w.spare.seat.Report().Ready {
 		t.Errorf("the standby would take %v, and warns %q", o.Berths, w.spare.seat.Report().Warnings)
 	}
-	w.spare.elsewhere = true
+	w.first.offFirst, w.spare.offFirst = true, true
+	w.run(10 * time.Second)
+	if o := w.first.orders(false, false); len(o.Berths) != 1 || o.Priority == abstain {
+		t.Errorf("with the routed LAN dead, the gateway's orders are %+v", o)
+	}
+	w.first.offFirst, w.spare.offFirst, w.spare.elsewhere = false, false, true
 	w.now += time.Minute
 	if w.run(5 * time.Second); !w.spare.seat.Astray() {
 		t.Error("a standby that was moved is at home")

@@ -46,6 +46,8 @@ type Berth struct {
 type lan struct {
 	// links are its addresses on them, whether or not the pair shares one there.
 	links []Assigned
+	// unrouted are those of them that only phones use.
+	unrouted []Assigned
 	// berths are for the shared addresses whose LANs it is on, and holds is true if it has those addresses.
 	berths []Berth
 	holds  bool
@@ -97,7 +99,12 @@ func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, h
 			found.lacking = fmt.Sprintf("this machine is not on the LAN of the shared address %s: plug it in there, with an address of its own", address)
 		}
 	}
-	if len(found.routedBerths(gateway)) == 0 {
+	for _, b := range found.berths {
+		if !slices.Contains(found.links, b.Own) {
+			found.links, found.unrouted = append(found.links, b.Own), append(found.unrouted, b.Own)
+		}
+	}
+	if len(found.berths) == 0 {
 		found.obstacle = cmp.Or(found.obstacle, found.lacking)
 	}
 	return found

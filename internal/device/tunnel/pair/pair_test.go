@@ -60,6 +60,8 @@ type node struct {
 	dir string
 	// second is true while it is on the pair's second LAN.
 	second, advertised, noForwarding, noUplink bool
+	// offFirst is true while it has no link to the first LAN.
+	offFirst bool
 	// arp is its ARP table, and off a machine that does not answer it.
 	arp      Landmarks
 	answered map[netip.Addr]time.Duration
@@ -164,6 +166,9 @@ func (w *world) boot(n *node) {
 	}
 	assigned := func() []Assigned {
 		all := []Assigned{{Prefix: netip.MustParsePrefix("192.0.2.3/24")}}
+		if n.offFirst {
+			all = nil
+		}
 		if n.second {
 			all = append(all, Assigned{Prefix: netip.MustParsePrefix("198.51.100.3/24"), Index: 2})
 		}
