@@ -271,7 +271,7 @@ func TestPhoneQRCodeHoldsItsConfiguration(t *testing.T) {
 	key, image := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "code.png")
 	c.change([]int{1}, at, "phone", "add", "phone", "--via", "clinic1-gateway", "--out", key)
 	c.Run(at, "phone", "show", key, "--png", image)
-	config := scanQR(t, image, c.Run(at, "phone", "show", key, "--text", "--app"))
+	config := scanQR(t, image, c.Run(at, "phone", "show", key, "--text"))
 	if !strings.Contains(config, "Endpoint = ") || !strings.Contains(config, "PrivateKey = ") {
 		t.Fatal(config)
 	}

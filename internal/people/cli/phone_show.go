@@ -28,8 +28,8 @@ const roamingFormat = 4
 // phoneOptions say how phones' configurations are made and shown.
 type phoneOptions struct {
 	phone.Options
-	inside, outside, noNames, text, forApp bool
-	code                                   qrOptions
+	inside, outside, noNames, text bool
+	code                           qrOptions
 	// chosen holds each gateway's endpoint.
 	chosen map[wire.Key]string
 	hubs   map[wire.Key][]phone.Hub
@@ -85,8 +85,7 @@ phone has moved to another gateway, or a route or an address range is added.`,
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "reach the gateway only at the address that it announces to other sites")
 	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out the private addresses that no rule opens yet; the phone sends to those in the clear")
 	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when neither the gateway nor a hub answers")
-	cmd.Flags().BoolVar(&o.text, "text", false, "print a file for wg-quick instead")
-	cmd.Flags().BoolVar(&o.forApp, "app", false, "with --text, leave out wg-quick's own lines, so that the WireGuard app can import the file")
+	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
 	o.code.pngFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("endpoint", "inside", "outside")
@@ -127,13 +126,12 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 		o.code = qrOptions{}
 	}
 	o.Hubs, o.Names, o.ForCode = o.hubs[m.Via], r.Format() >= roamingFormat && !o.noNames, o.code.draw || o.code.png != ""
-	o.ForWgQuick = key != nil && !o.ForCode && !o.forApp
 	settings, err := phone.Config(r, m, key, o.Options)
 	if err != nil {
 		return err
 	}
 	if settings.Covered > 0 {
-		a.notef("To fit the code of %s, wider ranges stand for %d subnets of other clinics. The file from --text --app lists each one.", m.Name, settings.Covered)
+		a.notef("To fit the code of %s, wider ranges stand for %d subnets of other clinics. The file from --text lists each one.", m.Name, settings.Covered)
 	}
 	if o.Names && !settings.Names {
 		a.notef("%s will not resolve the mesh's names: with no hub besides its gateway, it would lose all DNS whenever that is out of reach. To give it names, add a second server with --dns ADDRESS.", m.Name)

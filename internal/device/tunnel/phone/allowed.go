@@ -21,8 +21,8 @@ type tunnelled struct {
 	subnets []netip.Prefix
 	// endpoints stay outside, or wg-quick would route the tunnel into itself.
 	endpoints []netip.Addr
-	// blocks leave out only what the phone cannot do without. They hold the gateway's
-	// address on its LAN, which is a stranger's on another: see form.hooks.
+	// blocks leave out only what the phone cannot do without. A LAN's own route wins over them under wg-quick, so they
+	// can hold the gateway's address on its LAN, which is a stranger's on another.
 	blocks []netip.Prefix
 }
 
@@ -128,19 +128,14 @@ func cover(subnets []netip.Prefix) (covers []netip.Prefix) {
 	return covers
 }
 
-// named has the ranges and some of the subnets one by one, and covers the rest.
-func (t tunnelled) named(exact int) []netip.Prefix {
+// list names some of the subnets one by one, and covers the rest.
+func (t tunnelled) list(exact int) (list []netip.Prefix) {
 	named := slices.SortedFunc(slices.Values(t.subnets[:exact]), netipx.ComparePrefix)
 	if exact < len(t.subnets) {
 		named = append(lists.Without(cover(t.subnets), named), named...)
 	}
-	return without(slices.Concat(t.ranges, named), t.endpoints)
-}
-
-// list adds the blocks to those.
-func (t tunnelled) list(exact int) (list []netip.Prefix) {
 	listed := map[netip.Prefix]bool{}
-	for _, p := range append(t.named(exact), t.blocks...) {
+	for _, p := range append(without(slices.Concat(t.ranges, named), t.endpoints), t.blocks...) {
 		if !listed[p] {
 			listed[p], list = true, append(list, p)
 		}

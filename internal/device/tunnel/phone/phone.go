@@ -82,8 +82,6 @@ type Options struct {
 	DNS string
 	// ForCode shortens the list of subnets, if it must, to fit a QR code.
 	ForCode bool
-	// ForWgQuick adds lines that only wg-quick needs, and that the apps refuse.
-	ForWgQuick bool
 }
 
 func (o Options) endpoints() []string {
@@ -115,19 +113,19 @@ func Config(r *roster.Roster, m *roster.Member, key *ecdh.PrivateKey, o Options)
 		}
 	}
 	t, f := tunnelledBy(r, m, o), form{Options: o, phone: m, gateway: gateway, key: key, resolver: resolver.AtGateway(r, m)[0]}
-	fits := func(exact int) bool { return !o.ForCode || len(f.text(t.list(exact), nil)) <= MaxCodeBytes }
+	fits := func(exact int) bool { return !o.ForCode || len(f.text(t.list(exact))) <= MaxCodeBytes }
 	exact := len(t.subnets)
 	if !fits(exact) {
 		exact = sort.Search(exact, func(n int) bool { return !fits(n) }) - 1
 	}
 	if exact < 0 {
-		return Settings{}, errors.New("the mesh's ranges and public subnets do not fit a QR code: import the file from --text --app into the app, or pass --own-subnets")
+		return Settings{}, errors.New("the mesh's ranges and public subnets do not fit a QR code: import the file from --text into the app, or pass --own-subnets")
 	}
 	allowed := t.list(exact)
 	if err := checkResolver(o.DNS, allowed); err != nil {
 		return Settings{}, err
 	}
-	return Settings{f.text(allowed, f.hooks(lists.Without(t.blocks, t.named(exact)))), len(t.subnets) - exact, o.Names && f.nameServers() != nil}, nil
+	return Settings{f.text(allowed), len(t.subnets) - exact, o.Names && f.nameServers() != nil}, nil
 }
 
 // checkResolver refuses one inside the tunnel, since it is to work whenever the gateway is out of reach.
@@ -152,28 +150,22 @@ type form struct {
 	resolver       netip.Addr
 }
 
-func (f form) text(allowed []netip.Prefix, hooks []string) string {
-	var own []string
+func (f form) text(allowed []netip.Prefix) string {
+	var own, prefixes []string
 	if f.key != nil {
 		own = []string{"PrivateKey = " + base64.StdEncoding.EncodeToString(f.key.Bytes()), fmt.Sprintf("Address = %s/32", f.phone.Addr), fmt.Sprint("MTU = ", roam.MTU)}
 	}
 	if servers := f.nameServers(); servers != nil {
 		own = append(own, "DNS = "+strings.Join(servers, ", "))
 	}
-	own = append(own, hooks...)
-	sections := f.peers("AllowedIPs = " + join(allowed, ", "))
+	for _, p := range allowed {
+		prefixes = append(prefixes, p.String())
+	}
+	sections := f.peers("AllowedIPs = " + strings.Join(prefixes, ", "))
 	if own != nil {
 		sections = slices.Insert(sections, 0, "[Interface]\n"+strings.Join(own, "\n"))
 	}
 	return strings.Join(sections, "\n\n") + "\n"
-}
-
-func join(prefixes []netip.Prefix, separator string) string {
-	var words []string
-	for _, p := range prefixes {
-		words = append(words, p.String())
-	}
-	return strings.Join(words, separator)
 }
 
 // peers gives the gateway's first. Package roam says what the others are for.

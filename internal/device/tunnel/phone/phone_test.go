@@ -192,21 +192,3 @@ func TestACodeHoldsEverySubnetOfALargeMesh(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyWgQuickIsToldToRouteTheEndpointAndDNSRoundTheBlocks(t *testing.T) {
-	r := ruledOut(t, "home").Head.Roster
-	hub, _ := r.ByName("router")
-	for _, o := range []Options{{}, {ForWgQuick: true}, {ForWgQuick: true, Names: true}} {
-		o.Endpoint, o.Hubs = "192.168.9.2:41820", []Hub{{hub, "192.0.2.7:1"}}
-		text, err := config(r, chaintest.TunnelKey(1, "phone"), o)
-		hook := regexp.MustCompile(`PostUp = .*`).FindString(text)
-		for part, want := range map[string]bool{
-			"add to 192.168.9.2 ipproto 17 dport 41820 table main": o.ForWgQuick, "in 192.168.0.0/16 172.16.0.0/12 10.0.0.0/8;": o.ForWgQuick,
-			"dport 53": o.ForWgQuick && !o.Names,
-		} {
-			if err != nil || strings.Contains(hook, part) != want {
-				t.Errorf("%q is wanted: %t; %v\n%s", part, want, err, text)
-			}
-		}
-	}
-}
