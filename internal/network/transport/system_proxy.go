@@ -141,6 +141,7 @@ type firstHop struct {
 }
 
 // reach connects to the proxy. A laptop may have left that behind, so it also dials the peer if the proxy fails or is silent.
+// That connection may lead to a firewall's block page, so it is used only once the proxy's has failed.
 func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc) firstHop {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -155,7 +156,6 @@ func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc
 		}
 		if conn, err := dial(ctx, peer.String()); err == nil {
 			direct = conn
-			cancel()
 		}
 	})
 	conn, err := dial(ctx, proxy)
@@ -164,13 +164,12 @@ func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc
 	}
 	giveUp()
 	dialling.Wait()
-	if direct == nil {
-		return firstHop{conn: conn, err: err}
+	if direct != nil && err != nil {
+		return firstHop{conn: direct, direct: true}
+	} else if direct != nil {
+		direct.Close()
 	}
-	if err == nil {
-		conn.Close()
-	}
-	return firstHop{conn: direct, direct: true}
+	return firstHop{conn: conn, err: err}
 }
 
 func dialThrough(ctx context.Context, proxy *url.URL, target string, addr netip.AddrPort, dial dialFunc) (net.Conn, error) {
