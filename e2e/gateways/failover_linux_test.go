@@ -174,7 +174,7 @@ func TestAStandbyStartsAlone(t *testing.T) {
 	c.supervise(c.spare)
 	c.awaitHolding(c.spare, true)
 	rig.StartPing(t, c.phone, c.laptop.Addr)
-	c.laptop.Shell("until ip route get " + scannerAt + " | grep eth1; do sleep 0.05; done")
+	c.laptop.Shell("until ip route get " + scannerAt + " ipproto tcp dport 104 | grep eth1; do sleep 0.05; done")
 }
 
 // The scanner's ARP cache goes on naming a standby that has been withdrawn.

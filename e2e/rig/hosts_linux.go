@@ -124,7 +124,7 @@ func ScanCode(t *testing.T, h *ns.Host, config string) (address string) {
 func RoutedToMesh(t *testing.T, h *ns.Host, address string) {
 	t.Helper()
 	ns.Eventually(t, "the route", func() error {
-		_, err := h.Try("sh", "-c", "ip route get "+address+" | grep qmesh0")
+		_, err := h.Try("sh", "-c", "ip route get "+address+" ipproto tcp dport 104 | grep qmesh0")
 		return err
 	})
 }
