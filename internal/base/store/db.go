@@ -53,12 +53,12 @@ type DB struct {
 	worn  bool // the disk took no write when the file was opened
 	blank bool
 
-	restamp, disown atomic.Bool
-	keepLayout      atomic.Bool
-	damage, held    atomic.Pointer[error]
-	unread          atomic.Pointer[readError] // the last read that failed, until it works
-	attempt         attempt
-	committed       atomic.Int64 // the highest turn that the file has held
+	restamp, disown, outrun atomic.Bool
+	keepLayout              atomic.Bool
+	damage, held            atomic.Pointer[error]
+	unread                  atomic.Pointer[readError] // the last read that failed, until it works
+	attempt                 attempt
+	committed               atomic.Int64 // the highest turn that the file has held
 
 	mu               sync.Mutex
 	syncing, pending Batch // not durable yet, older and newer
@@ -226,12 +226,12 @@ func (db *DB) run() {
 
 // commit makes everything queued durable.
 func (db *DB) commit() (uint64, error) {
-	if db.journal.bolt != 0 && db.keepLayout.Load() && !db.disown.Load() {
+	if db.journal.bolt != 0 && db.keepLayout.Load() && !db.disown.Load() && !db.outrun.Load() {
 		return 0, nil
 	}
 	db.attempt.begin(0)
 	defer db.attempt.end()
-	disown := db.disown.Swap(false)
+	disown, outrun := db.disown.Swap(false), db.outrun.Swap(false)
 	overdue := db.newStamp()
 	db.mu.Lock()
 	db.syncing.Merge(db.pending)
@@ -242,6 +242,8 @@ func (db *DB) commit() (uint64, error) {
 	if err := db.save(batch); err != nil {
 		if disown {
 			db.removeStamps()
+		} else if outrun {
+			db.setStampsAside()
 		}
 		return seq, err
 	}

@@ -24,10 +24,13 @@ const stampKey, stampPrefix = "stamp", "stamp-"
 // name and its new one, and the renaming follows. The new name has another prefix, so it vouches for no record of the identity alone.
 const renamedPrefix = "stamp+"
 
+// A stamp that Outrun has set aside bears this before its name. No earlier release takes it for a stamp.
+const outrunPrefix = "outrun-"
+
 // vouches reports whether a stamp is the one in a record, and whether it has yet to be renamed.
 func vouches(stamp string, record []byte) (ok, stale bool) {
 	id, err := fileID(stamp)
-	fields, name := strings.Split(string(record), "/"), filepath.Base(stamp)
+	fields, name := strings.Split(string(record), "/"), strings.TrimPrefix(filepath.Base(stamp), outrunPrefix)
 	switch {
 	case err != nil || id != fields[0]:
 		return false, false
@@ -41,10 +44,12 @@ func vouches(stamp string, record []byte) (ok, stale bool) {
 type Origin int
 
 // A Copy was last stamped somewhere else, has gone back past a Restamp, or is on a worn disk.
+// One that is Outrun holds all that was ever saved, but its last run knew more.
 const (
 	Unstamped Origin = iota
 	Original
 	Copy
+	Outrun
 )
 
 // Origin compares the stamp that the database names with those beside it. If a crash has left
@@ -70,6 +75,11 @@ func (db *DB) Origin() (Origin, error) {
 				db.Restamp()
 			}
 			return Original, err
+		}
+	}
+	for _, name := range db.setAside() {
+		if ok, _ := vouches(name, named); ok {
+			return Outrun, err
 		}
 	}
 	return Copy, err
@@ -108,8 +118,32 @@ func (db *DB) Disown() {
 	db.disown.Store(true)
 }
 
-func (db *DB) stamps() ([]string, error) {
-	names, err := fs.Glob(os.DirFS(db.dir), `stamp[+\-]*`)
+// Outrun is Disown, except that the database is then Outrun, if the disk lets its stamp be renamed.
+func (db *DB) Outrun() {
+	db.Restamp()
+	db.outrun.Store(true)
+}
+
+func (db *DB) setStampsAside() {
+	db.renamable = ""
+	stamps, _ := db.stamps()
+	for _, name := range stamps {
+		if name != db.fresh.name && os.Rename(name, filepath.Join(db.dir, outrunPrefix+filepath.Base(name))) != nil {
+			_ = remove(name)
+		}
+	}
+	_ = SyncDir(db.dir) // nothing more can be done on this disk
+}
+
+func (db *DB) setAside() []string {
+	names, _ := db.glob(outrunPrefix + "*") // one that cannot be found vouches for nothing
+	return names
+}
+
+func (db *DB) stamps() ([]string, error) { return db.glob(`stamp[+\-]*`) }
+
+func (db *DB) glob(pattern string) ([]string, error) {
+	names, err := fs.Glob(os.DirFS(db.dir), pattern)
 	for i := range names {
 		names[i] = filepath.Join(db.dir, names[i])
 	}
@@ -206,7 +240,7 @@ func remove(name string) error { return whenFree(func() error { return os.Remove
 func (db *DB) removeStamps() bool {
 	db.renamable = ""
 	stamps, _ := db.stamps()
-	for _, name := range stamps {
+	for _, name := range append(stamps, db.setAside()...) {
 		if name != db.fresh.name {
 			_ = remove(name)
 		}

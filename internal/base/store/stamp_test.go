@@ -244,3 +244,30 @@ func TestABackupWithMoreCommitsIsNoticedToo(t *testing.T) {
 		t.Error("it takes the backup for its own file")
 	}
 }
+
+func TestAnOutrunDatabaseIsToldFromItsBackup(t *testing.T) {
+	refuse := func(dir string, marks ...func(*DB)) {
+		db, err := openDB(filepath.Join(dir, DatabaseFile))
+		check(t, err)
+		db.Hold(errors.New("no space left"))
+		db.Write(Batch{"entry": {2}}, 1)
+		for _, mark := range marks {
+			mark(db)
+		}
+		_ = db.Close() // which fails as the disk does
+	}
+	dir, backup := stamped(t), t.TempDir()
+	refuse(dir, (*DB).Outrun)
+	overwrite(t, backup, dir, "*")
+	if got := runFull(t, dir); got != Outrun {
+		t.Errorf("its origin is %d", got)
+	}
+	if overwrite(t, dir, backup, DatabaseFile); runFull(t, dir) != Copy || runFull(t, backup) != Copy {
+		t.Error("a backup passes for the database that was outrun")
+	}
+	dir = stamped(t)
+	refuse(dir, (*DB).Outrun)
+	if refuse(dir, (*DB).Disown); runFull(t, dir) != Copy {
+		t.Error("it is no copy after it was disowned")
+	}
+}

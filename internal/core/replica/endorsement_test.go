@@ -362,3 +362,23 @@ func TestWhatAKeyKeepsServesABackupOfAnyAge(t *testing.T) {
 		t.Errorf("it is at %d: %v", g.view.Position, err)
 	}
 }
+
+func TestAVoucherWhoseDiskOnlyRefusedWritesNeedsOnlyAQuorum(t *testing.T) {
+	for _, restoredToo := range []bool{false, true} {
+		m := newMesh(t, 3, 2)
+		gateways, _ := m.clinics(3, 1)
+		g := gateways[0]
+		gateways[2].crash()
+		if g.crash(); restoredToo {
+			g.markRestored()
+		}
+		g.disk.Write(replica.MarkOutrun(g.disk))
+		g.disk.Sync()
+		if g.boot(); !g.view.Restored {
+			t.Error("it serves before it has renewed")
+		}
+		if m.link(g, gateways[1]); m.run(time.Minute, g.leased) == restoredToo {
+			t.Errorf("restored too is %t, and so is leased", restoredToo)
+		}
+	}
+}

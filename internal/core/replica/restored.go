@@ -12,9 +12,21 @@ const restoredKey = "restored"
 // MarkRestored returns what to write, before Open, to a disk that is a copy or was lost.
 func MarkRestored() store.Batch { return store.Batch{LeaseKey: nil, restoredKey: {1}} }
 
+// keptVotes is the mark of a disk that may lack news, but has every vote that left the device.
+const keptVotes = "kept votes"
+
+// MarkOutrun is MarkRestored for a disk that only refused some writes. It weakens no mark that is there.
+func MarkOutrun(disk store.Reader) store.Batch {
+	b := MarkRestored()
+	if mark, err := disk.Get(restoredKey); err == nil && (mark == nil || string(mark) == keptVotes) {
+		b[restoredKey] = []byte(keptVotes)
+	}
+	return b
+}
+
 // A restoration follows a device whose disk bore that mark when it was opened.
 type restoration struct {
-	began, leased, dropped bool
+	began, keptVotes, leased, dropped bool
 	// forgot holds the admins whose vote records were lost or restored too.
 	forgot []wire.Key
 }
@@ -23,7 +35,7 @@ const forgotKey = "forgot"
 
 func (r *Replica) readRestoration() error {
 	mark, err := r.Get(restoredKey)
-	r.restoration.began = mark != nil
+	r.restoration.began, r.restoration.keptVotes = mark != nil, string(mark) == keptVotes
 	if mark == nil {
 		return err
 	}

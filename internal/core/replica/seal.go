@@ -59,7 +59,7 @@ func (v *vouching) reviewSeats() error {
 
 func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 	s := &seat{r: r, set: set}
-	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s, Restored: r.v.mayLackVotes()}
+	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s, Restored: r.v.mayLackVotes(), KeptVotes: r.restoration.keptVotes}
 	var err error
 	if cfg.Stored, err = r.Get(seatKey(set.ID)); err != nil {
 		return nil, fmt.Errorf("reading the seal votes: %w", err)

@@ -29,7 +29,9 @@ func (v *Voucher) recover(now time.Duration) time.Duration {
 			heard++
 		}
 	}
-	if heard >= r.proof {
+	// With this voucher they make a quorum, so one of them holds the lock of any entry that it has lost.
+	lostNothing := v.cfg.KeptVotes && heard >= max(v.cfg.Set.Q-1, 1) && v.open(v.state.Lock) == nil
+	if heard >= r.proof || lostNothing {
 		r.proof = 0
 	}
 	missing := max(v.cfg.Set.Q-1, r.proof) - heard

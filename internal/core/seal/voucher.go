@@ -56,6 +56,8 @@ type Config struct {
 	Stored []byte
 	// Restored means that the disk is known to be an old one, so Stored may lack votes.
 	Restored bool
+	// KeptVotes means that Stored lacks none even so, though the Log may lack what was sealed.
+	KeptVotes bool
 }
 
 // A peer is what another voucher has reported.

@@ -88,6 +88,9 @@ func (d *Daemon) checkOrigin(name string) error {
 	if d.disk.origin = origin; origin == store.Copy || d.disk.lost {
 		d.db.Write(replica.MarkRestored(), 0)
 		d.db.Restamp()
+	} else if origin == store.Outrun {
+		d.db.Write(replica.MarkOutrun(d.db), 0)
+		d.db.Restamp()
 	}
 	return nil
 }

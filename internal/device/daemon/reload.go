@@ -29,7 +29,7 @@ func (d *Daemon) write(effects *replica.Effects) {
 		d.db.Write(effects.Writes, effects.Seq)
 	}
 	if effects.Vital {
-		d.db.Disown()
+		d.db.Outrun()
 	}
 }
 
