@@ -59,6 +59,9 @@ func underItsAdmins(take func(Bundle, bool) error) func(Bundle, bool) error {
 	var under uint64
 	var qualification []Certificate
 	return func(b Bundle, whole bool) error {
+		if err := b.unwrapSwitch(); err != nil {
+			return err
+		}
 		b, err := b.Unwrapped()
 		if err != nil {
 			return err

@@ -71,3 +71,17 @@ func (b *Bundle) unwrapSwitch() error {
 	}
 	return nil
 }
+
+// ForAnyDevice hides in a file the entries of a switch that was given up, for which an earlier release would refuse every import.
+func (l *Ledger) ForAnyDevice(b Bundle) Bundle {
+	waits := func(n *Node) bool {
+		backed := slices.ContainsFunc(n.Votes, func(v Vote) bool { return !slices.Contains(n.Withdrawn, v.Admin) })
+		return n.Header.Format > l.head.Header.Format && (n.Saved || n.Roster != nil && backed)
+	}
+	if slices.ContainsFunc(l.nodes, waits) {
+		return b
+	}
+	wrapped := l.ForAnyTool(Bundle{Records: b.Records})
+	b.Records, b.Locks = wrapped.Records, slices.Concat(b.Locks, wrapped.Locks)
+	return b
+}

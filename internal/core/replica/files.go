@@ -41,7 +41,7 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 	case Signing:
 		return r.ledger.ForAnyTool(r.snapshot()).Encode(), nil
 	case Everything:
-		b = r.ledger.Export(false)
+		b = r.ledger.ForAnyDevice(r.ledger.Export(false))
 		b.Leases = r.v.exportFile(now)
 	case Accepted:
 		b = r.ledger.Export(false).Accepted()
@@ -49,7 +49,7 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 		if floor := r.ledger.Floor(); floor > 0 {
 			return nil, fmt.Errorf("%w: this device holds the entries from position %d; export from a voucher that has finished fetching", ErrPartial, floor)
 		}
-		b = r.ledger.Export(true)
+		b = r.ledger.ForAnyDevice(r.ledger.Export(true))
 	default:
 		return nil, fmt.Errorf("%w: cannot export %.40q", wire.ErrMalformed, what)
 	}

@@ -62,7 +62,7 @@ func (d *Daemon) history() (file io.Reader, size int, ok bool) {
 	var archive *chain.Archive
 	d.step(func(r *replica.Replica, _ clock.Time) {
 		if l := r.Ledger(); !l.Empty() && l.Floor() == 0 {
-			b, archive = l.Export(false), l.Archive(d.db)
+			b, archive = l.ForAnyDevice(l.Export(false)), l.Archive(d.db)
 		}
 	})
 	if archive == nil {

@@ -1,0 +1,8 @@
+# A rejected switch of format failed every import at an older device
+
+- **Found by** independent testers (models) of storage and of upgrades.
+- **How it showed.** `set format` was proposed and rejected. From then on each `import` by the earlier release exited with `needs-upgrade`, though it had taken the file.
+- **Cause.** Exports still held the dead entry.
+- **Fix.** Once nobody backs the switch, or the log has passed it by, an export wraps its entries as a snapshot for signing does. The earlier release's tool still refuses the proposer's next change. Its vote record holds the entry, and to drop that would let the key sign the slot twice.
+- **Cost.** None.
+- **Test.** `TestAnExportHidesARejectedSwitchFromEarlierReleasesOnly` in `replica`.
