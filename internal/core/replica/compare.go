@@ -37,6 +37,8 @@ type comparison struct {
 	offer      offer
 	// bulk is open while the peer's summaries hold bulkItem.
 	bulk offer
+	// A list that the peer was asked for has until drawnUntil to start coming. One that it draws itself has the uplink until drawsUntil.
+	drawnUntil, drawsUntil time.Duration
 	// piecesSent counts those of a checkpoint that the peer has been sent.
 	piecesSent int
 }
@@ -169,12 +171,15 @@ func (r *Replica) note(l *link, s summary) error {
 	}
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {
-		if len(l.missing) < maxMissing && !held.has(it) && it != abridgedItem && it != bulkItem {
+		if len(l.missing) < maxMissing && !held.has(it) && !slices.Contains([]item{abridgedItem, bulkItem, drawingItem}, it) {
 			l.missing = append(l.missing, it)
 		}
 	}
 	if bulk := among(s.Items, bulkItem); bulk != l.bulk.open {
 		l.bulk = offer{at: r.now.Boot, open: bulk}
+	}
+	if among(s.Items, drawingItem) {
+		l.drawsUntil = r.now.Boot + siteWait + turn
 	}
 	if !wasAhead && l.summarised && !l.following {
 		l.notBefore = r.now.Boot + grace

@@ -27,6 +27,9 @@ var abridgedItem = itemOf('n', wire.Hash{}, wire.Hash{})
 // bulkItem, in a summary, says that its sender has lately held a long list.
 var bulkItem = itemOf('k', wire.Hash{}, wire.Hash{})
 
+// drawingItem, in a summary on the LAN, says that a long list is crossing the uplink to its sender.
+var drawingItem = itemOf('g', wire.Hash{}, wire.Hash{})
+
 // An offer is the last list that a peer has named and this device lacked. It is open until it is taken up.
 type offer struct {
 	list wire.Hash
@@ -69,6 +72,7 @@ func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
 
 // takeOffers asks for the lists whose turn has come.
 func (r *Replica) takeOffers() {
+	r.reviewDraw()
 	for _, l := range r.links {
 		if !l.offer.open || !r.near(l.peer) && !r.mayCrossUplink(l.peer, l.offer) {
 			continue
@@ -88,6 +92,28 @@ func (r *Replica) takeOffers() {
 func (r *Replica) draw(l *link) {
 	r.drawn, r.drawnUntil = l, r.now.Boot+siteWait
 	r.drawnBytes, _ = r.arriving(l)
+	l.drawnUntil = r.drawnUntil
+	r.claimUplink()
+}
+
+// claimUplink asks the site's borders to wait, since a second copy would stall this one.
+func (r *Replica) claimUplink() {
+	r.due(r.drawnUntil)
+	for _, l := range r.links {
+		if l.member && r.near(l.peer) {
+			s := r.summary(l)
+			s.Items = with(s.Items, drawingItem)
+			r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
+		}
+	}
+}
+
+// mayPullList reports whether a link has its turn, and is not bringing the list already.
+func (r *Replica) mayPullList(l *link) bool {
+	if _, midway := r.arriving(l); midway {
+		return r.due(r.now.Boot + turn)
+	}
+	return r.due(l.drawnUntil) && r.mayCrossUplink(l.peer, l.bulk)
 }
 
 // bringsList reports whether a pull would bring a long list over the uplink, in its entry or its order. It then takes its turn with the offers.
@@ -102,36 +128,40 @@ func (r *Replica) mayCrossUplink(from wire.Key, o offer) bool {
 	if r.due(o.at + longestOffer) {
 		return true
 	}
-	if before := r.drawBefore(from); before > 0 && !r.due(o.at+siteWait+time.Duration(before)*siteStep) {
+	before := r.drawBefore(from)
+	if len(before) > 0 && !r.due(o.at+siteWait+time.Duration(len(before))*siteStep) {
 		return false
 	}
-	return !r.drawing()
+	claims := func(key wire.Key) bool { return r.link(key) != nil && !r.due(r.link(key).drawsUntil) }
+	return r.drawn == nil && !slices.ContainsFunc(before, claims)
 }
 
-// drawBefore counts the sources on the LAN that should draw a peer's list first. They are offered it only if hubs hold it, and answer them.
-func (r *Replica) drawBefore(from wire.Key) int {
+// drawBefore lists the sources on the LAN that should draw a peer's list first. They are offered it only if hubs hold it, and answer them.
+func (r *Replica) drawBefore(from wire.Key) []wire.Key {
 	around, isVoucher := r.v.around, r.ledger.Roster().Authority().IsVoucher
 	if around == nil || isVoucher(r.self) {
-		return 0
+		return nil
 	}
 	if !slices.Contains(around.Sources, from) && !slices.Contains(around.Hubs, from) {
-		return 0
+		return nil
 	}
-	return len(lists.Filter(around.Sources, func(key wire.Key) bool {
+	return lists.Filter(around.Sources, func(key wire.Key) bool {
 		return r.near(key) && (isVoucher(key) || slices.Contains(around.Borders, key))
-	}))
+	})
 }
 
-// drawing reports whether the last list that was asked for may still be on its way.
-func (r *Replica) drawing() bool {
-	if r.drawn != nil && r.now.Boot >= r.drawnUntil {
-		arrived, midway := r.arriving(r.drawn)
-		if !midway || arrived < r.drawnBytes+leastFlow {
-			r.drawn = nil
-		}
-		r.drawnUntil, r.drawnBytes = r.now.Boot+flowTurn, arrived
+// reviewDraw goes on waiting for the last list that was asked for, as long as it is seen to be on its way.
+func (r *Replica) reviewDraw() {
+	if r.drawn == nil || !r.due(r.drawnUntil) {
+		return
 	}
-	return r.drawn != nil && !r.due(r.drawnUntil)
+	arrived, midway := r.arriving(r.drawn)
+	if !midway || arrived < r.drawnBytes+leastFlow {
+		r.drawn = nil
+		return
+	}
+	r.drawnUntil, r.drawnBytes = r.now.Boot+flowTurn, arrived
+	r.claimUplink()
 }
 
 // inviteOfferers links to the members whose lists no link has brought.

@@ -125,7 +125,7 @@ func (r *Replica) fetchFrom(members bool) {
 		switch {
 		case !ahead && !backfill, l.asked && !r.due(l.sentAt+abandon):
 		case l.offer.open: // the answer would be one more copy of its list
-		case ahead && r.bringsList(l) && !r.mayCrossUplink(l.peer, l.bulk):
+		case ahead && r.bringsList(l) && !r.mayPullList(l):
 		case ahead && r.due(r.pullAt(l)):
 			news = r.sooner(news, l)
 		case !ahead && r.due(l.dryUntil):

@@ -85,16 +85,41 @@ func TestALongListCrossesASitesUplinkOnce(t *testing.T) {
 }
 
 func TestABorderFetchesALongListThatItsGatewayWithholds(t *testing.T) {
-	s := newTieredSite(t)
-	s.tamper = func(from, _ *device, body []byte) []byte {
-		if from == s.gateway {
-			return nil
+	for _, mute := range []bool{false, true} {
+		s := newTieredSite(t)
+		s.tamper = func(from, to *device, body []byte) []byte {
+			if from == s.gateway && (mute || to != s.hub) {
+				return nil
+			}
+			return body
 		}
-		return body
+		keys, barred := s.crowd()
+		s.hub.take(s.org.Removal(keys, s.org.Admins[:5]...))
+		canAsk := slices.DeleteFunc(slices.Clone(s.devices), func(d *device) bool { return mute && d == s.gateway })
+		s.await("all bar the keys", 11*time.Second, every(barred, canAsk...))
 	}
-	keys, barred := s.crowd()
-	s.hub.take(s.org.Removal(keys, s.org.Admins[:5]...))
-	s.await("all bar the keys", 11*time.Second, every(barred, s.border, s.upper, s.lower))
+}
+
+func TestABorderWaitsWhileItsGatewayDrawsALongListButNotForEver(t *testing.T) {
+	for bytesPerSecond, want := range map[int]int{2400: 0, 1200: 1} {
+		s := newTieredSite(t)
+		s.thin(s.gateway, bytesPerSecond, s.hub)
+		s.place(s.gateway, 0, false, s.hub)
+		s.link(s.gateway, s.border, s.upper)
+		s.run(time.Minute, nil)
+		keys, barred := s.crowd()
+		slow, copies := s.tamper, 0
+		s.tamper = func(from, to *device, body []byte) []byte {
+			if from == s.hub && to == s.border {
+				copies += len(body) / (len(keys) * len(wire.Key{}))
+			}
+			return slow(from, to, body)
+		}
+		s.hub.take(s.org.Removal(keys, s.org.Admins[:5]...))
+		if s.await("all bar the keys", 21*time.Second, every(barred, s.devices...)); copies != want {
+			t.Errorf("at %d bytes a second the border drew %d copies, want %d", bytesPerSecond, copies, want)
+		}
+	}
 }
 
 func TestALongListThatNoHubOffersIsNotLeftToTheGateway(t *testing.T) {

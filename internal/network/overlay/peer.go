@@ -83,6 +83,8 @@ type peer struct {
 	names                          []byte
 	repeats                        int
 	tradedAt, behindAt             time.Duration
+	// differsAt is when the first of those answers came.
+	differsAt time.Duration
 	congestion
 	// surplus is set if this hub had no room when it began to follow. fullUntil is set if it still says so of this device at leaveAt.
 	surplus            bool

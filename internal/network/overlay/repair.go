@@ -121,6 +121,9 @@ func (n *Node) compare(p *peer, theirs Digest) {
 	if theirs != p.digest || theirs == n.digest() {
 		p.repeats = 0
 	}
+	if p.repeats == 0 {
+		p.differsAt = n.now
+	}
 	p.digest = theirs
 	if theirs == 0 || theirs == n.digest() {
 		return
@@ -130,10 +133,19 @@ func (n *Node) compare(p *peer, theirs Digest) {
 	switch mayVisit := n.now >= n.visitAt && n.now > p.visitUntil+timing.Forget; {
 	case p.repeats <= visitAfter:
 		n.recheck(p, n.now+timing.Round<<(p.repeats-1)/2)
-	case mayVisit && !p.linked():
+	case mayVisit && !p.linked() && !n.awaitsList(p):
 		p.visitUntil, n.visitAt = n.now+timing.Forget, n.now+timing.FirstPass
 		n.rechoose()
 	}
+}
+
+// awaitsList reports whether a hub and a caller differ by a long list that the caller's own links should bring. More handshakes would crowd it out.
+func (n *Node) awaitsList(p *peer) bool {
+	if n.hub() {
+		return !n.isHub[p.key] && n.digest().beyond(p.digest) > manyKeys
+	}
+	hasIt := func(hub *peer) bool { return hub.linked() && hub.digest == p.digest }
+	return n.isHub[p.key] && p.digest.beyond(n.digest()) > manyKeys && n.now-p.differsAt < timing.Pass && slices.ContainsFunc(n.targets, hasIt)
 }
 
 // offered takes a Have or a Want.

@@ -151,3 +151,33 @@ func TestASuspensionIsRepeatedOnlyWhileItStands(t *testing.T) {
 		}
 	}
 }
+
+func TestALongListOnItsWayDrawsNoMoreLinks(t *testing.T) {
+	w := settled(t, 7, 1, 1, 1, 1, 1, 1, 1, 1)
+	gateway, many := w.sites[7][0], map[wire.Key]struct{}{}
+	for i := range 2 * manyKeys {
+		many[wire.Key(wire.Digest("order/1", i))] = struct{}{}
+	}
+	for _, site := range w.sites[:7] {
+		site[0].v = &view.View{Self: site[0].key, Roster: w.roster, Barred: many}
+	}
+	dialsIn := func(while time.Duration) int {
+		dials := w.dials
+		for range while / time.Second {
+			gateway.do(func(now time.Duration) {
+				gateway.begin(now)
+				for _, hub := range gateway.targets { // as when a full uplink makes its own seem silent
+					gateway.prompt(hub)
+				}
+			})
+			w.pass(time.Second)
+		}
+		return w.dials - dials
+	}
+	if n := dialsIn(timing.Pass - time.Second); n > 0 {
+		t.Errorf("%d links were made while the list was on its way", n)
+	}
+	if dialsIn(timing.Chores) == 0 {
+		t.Error("the gateway tried no other hub, though its own brought nothing")
+	}
+}
