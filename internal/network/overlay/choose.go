@@ -167,6 +167,7 @@ func (n *Node) choose() {
 		n.take(guest, n.fallback(), 3)
 	}
 	n.take(guest, keysOf(n.peers, func(p *peer) bool { return n.now < p.visitUntil && !n.view.IsBarred(p.key) }), len(n.peers))
+	n.takeBridges()
 	for _, p := range lists.Without(n.sources, was) {
 		n.prompt(p) // which tells it that it is a source
 	}

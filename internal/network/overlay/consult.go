@@ -32,12 +32,14 @@ type consulting struct {
 	// cameByTunnel is set if the newest order did.
 	cameByTunnel bool
 	flood        flood
+	bridging     bridging
 }
 
 // Consult takes the peers with which this device has a tunnel in use, the most lately heard first. Call it once a second.
 func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)
 	n.partners, n.flood.all = slices.SortedFunc(slices.Values(partners), wire.Key.Compare), partners
+	n.bridge()
 	n.resumeFlood()
 	flooded := n.flood.sent // and count as this second's turns
 	n.flood.sent = 0
@@ -102,7 +104,10 @@ func (n *Node) beginRound(agreed map[wire.Key]bool) {
 		return
 	}
 	if !n.inTouch() { // in case one does not count the tunnel as in use, and so tells nothing
-		delete(agreed, n.partners[n.cfg.Rand.IntN(len(n.partners))])
+		key := n.partners[n.cfg.Rand.IntN(len(n.partners))]
+		if p := n.byKey[key]; p == nil || !p.bridge { // which is checked anyway
+			delete(agreed, key)
+		}
 	}
 	if slices.ContainsFunc(n.partners, func(key wire.Key) bool { return !agreed[key] }) {
 		n.fillRound()

@@ -37,7 +37,7 @@ func (l Links) ForReplica(around Surroundings, named []wire.Key) lease.Surroundi
 // tellLinks passes a change of links on to the routes and the replica.
 func (n *Node) tellLinks() {
 	answering := func(r role) []wire.Key {
-		return keysOf(n.peers, func(p *peer) bool { return p.role == r && p.answering() })
+		return keysOf(n.peers, func(p *peer) bool { return p.role == r && p.answering() && !p.bridge })
 	}
 	l := Links{Tier: n.tier, Above: n.keysAbove(), Congested: n.congested(), Links: directory.Links{
 		Sources:   slices.Concat(answering(standby), keysOf(n.sources, (*peer).answering), answering(guest)),

@@ -97,6 +97,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.out.Wake, n.touchedAt, n.strandedAt, n.toVisit = now, now, pace.Never, map[wire.Key]time.Duration{}
 	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
 	n.roll.digest, n.seeking = n.digest(), newSeeking()
+	n.bridging.last = n.view.Self // so that not all begin with the same partner
 	return n
 }
 

@@ -49,6 +49,9 @@ type peer struct {
 	wantedAt       time.Duration
 	// visitUntil ends a link that the user or a lasting difference called for.
 	visitUntil time.Duration
+	// bridge is set if it is wanted only as the other end of a tunnel, which it is until bridgeUntil.
+	bridge      bool
+	bridgeUntil time.Duration
 	// followedAt is when it last said that this device is one of its sources.
 	followedAt time.Duration
 
@@ -134,7 +137,7 @@ func (n *Node) owes(p *peer, timeouts int) bool {
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, dialAt: pace.Never, behindAt: longAgo}
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, dialAt: pace.Never, behindAt: longAgo, bridgeUntil: longAgo}
 		p.heard, p.askedAt, p.answerTo, p.tradedAt, p.followedAt, p.visitUntil = longAgo, longAgo, longAgo, longAgo, longAgo, longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p
@@ -144,7 +147,7 @@ func (n *Node) peer(key wire.Key) *peer {
 
 // forget drops a peer that nothing has had to do with for a while.
 func (n *Node) forget(p *peer) bool {
-	lately := n.now-max(p.askedAt, p.tradedAt, p.followedAt, p.visitUntil) < timing.Forget
+	lately := n.now-max(p.askedAt, p.tradedAt, p.followedAt, p.visitUntil, p.bridgeUntil) < timing.Forget
 	if lately || p.link != unlinked || p.role != unwanted || n.isHub[p.key] {
 		return false
 	}
