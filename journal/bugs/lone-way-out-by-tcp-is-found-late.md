@@ -7,5 +7,5 @@
 - **Cost.** By arithmetic, about 70 kbit/s more from a large site while it is lost, and 25 short NAT entries a second for each of a hub's ports.
 - **Wrong turn.** Dialling from the first silence failed `TestLargeSitesAreIdleSoonAfterTheyStart`: hubs that stalled for 20 s drew the dials. A hub must now have been silent for 24 s.
 - **Undone.** That rate met 30 s up to 400 pairs of a device and a hub, and gave about 50 s with 70 devices and 14 hubs. But the NAT entries are not short: a router keeps each for 2 minutes. `TestKernelAnOutageLeavesTheRoutersTableSmall` counted 670 for 20 devices, against its limit of 460, and a site of 70 would add 3,000. So the rate is one try in 8 s again.
-- **Still open.** Dials that reuse one source port for each hub would take one entry for each pair.
+- **Still open.** Reusing one source port for each hub saves nothing, since dials already do. That test's router holds 392 entries today, and trying each pair on just one TCP port would add 160. So 30 s and the limit of 460 exclude each other.
 - **Tests.** `TestKnownIssueOneDevicesWayToOneHubIsFoundLate` and `TestAHubThatAnswersByUDPIsNotDialledByALostSite` in `internal/network/overlay`.
