@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
@@ -34,6 +35,7 @@ func (h boardHost) Send(to wire.Key, request delegation.Request) {
 }
 
 func (h boardHost) Changed(request delegation.Request) {
+	h.r.noteUses(request.Change)
 	id := request.Tally.Change.Short()
 	h.r.emit(view.Event{Kind: view.Requested, ID: id, Detail: fmt.Sprintf("%s asks for change %s: approved by %d of %d",
 		request.Change.Warrant.Name, id, len(request.Tally.Approvals), h.r.ledger.Roster().Authority().K)})
@@ -41,7 +43,29 @@ func (h boardHost) Changed(request delegation.Request) {
 
 // Requests returns the delegates' open requests, oldest first, and the uses that requests have taken.
 func (r *Replica) Requests() ([]delegation.Request, []roster.Uses) {
-	return r.v.board.Open(), r.v.board.Taken()
+	taken := slices.Clone(r.v.board.Taken())
+	for _, g := range r.ledger.Roster().Delegations() {
+		if last := r.lastUses(g.Key); last.Delegation == g.ID && last.End > g.NextUse(taken...) {
+			taken = append(taken, last)
+		}
+	}
+	return r.v.board.Open(), taken
+}
+
+const usesPrefix = "uses/"
+
+// noteUses stores the highest uses that a delegate has asked with. They are gone even if a restart loses the request.
+func (r *Replica) noteUses(c *roster.Change) {
+	if u, last := c.Uses(), r.lastUses(c.Warrant.Key); u.Delegation != last.Delegation || u.End > last.End {
+		r.put(usesPrefix+c.Warrant.Key.String(), wire.Encode(u))
+	}
+}
+
+// lastUses returns none if they cannot be read, since the delegate's own record is what keeps it from reusing any.
+func (r *Replica) lastUses(delegate wire.Key) roster.Uses {
+	data, _ := r.Get(usesPrefix + delegate.String())
+	last, _ := wire.Decode[roster.Uses](data)
+	return last
 }
 
 // Request spreads a delegate's request, or approvals of one, from a local command.

@@ -53,8 +53,16 @@ func (g *Delegation) Used() (n int) {
 	return n
 }
 
-// NextUse returns the number that follows every spent use.
-func (g *Delegation) NextUse() int { return new(big.Int).SetBytes(g.Spent).BitLen() }
+// NextUse returns the number that follows every use that is spent, or that a request has taken.
+func (g *Delegation) NextUse(taken ...Uses) int {
+	next := new(big.Int).SetBytes(g.Spent).BitLen()
+	for _, u := range taken {
+		if u.Delegation == g.ID {
+			next = max(next, u.End)
+		}
+	}
+	return next
+}
 
 // HasSpent reports whether a logged change has taken any of some uses, which must lie within the total.
 func (g *Delegation) HasSpent(u Uses) bool {

@@ -49,15 +49,10 @@ func (s *Session) DraftRequest(c roster.Change, taken []roster.Uses) (*roster.Ch
 	if !ok {
 		return nil, cmp.Or(s.IsAdmin(), error(roster.ErrUndelegated))
 	}
-	first := g.NextUse()
 	for _, p := range s.Record.Pledges {
 		taken = append(slices.Clip(taken), p.Uses)
 	}
-	for _, u := range taken {
-		if u.Delegation == g.ID {
-			first = max(first, u.End)
-		}
-	}
+	first := g.NextUse(taken...)
 	c.Nonce, c.Follows, c.Revives, c.FirstLogged = [8]byte{}, nil, nil, 0
 	c.Base, c.Made = s.Head.Header.Position, s.now.UnixMilli()
 	c.Warrant = &roster.Warrant{Key: g.Key, Name: g.Name, Delegation: g.ID, FirstUse: uint16(min(first, roster.MaxUses))}

@@ -121,9 +121,13 @@ func (a *app) delegateListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			requests, err := svc.Requests(ctx)
+			if err != nil {
+				return err
+			}
 			rows := []delegateRow{}
 			for _, g := range l.Roster().Delegations() {
-				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.Used(), g.Expires.Time()})
+				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.NextUse(requests.Taken...), g.Expires.Time()})
 			}
 			return report(a, rows, func() {
 				t := newTable(a.Stdout, "NAME", "KEY", "USED", "EXPIRES", "TAGS", "NETWORKS")
