@@ -138,11 +138,17 @@ func TestAStolenDeviceCannotFloodTheAdmins(t *testing.T) {
 	gateways[1].take(m.order(thief.name))
 	m.await("the report on it to end", time.Second, every(holding(reports.Quota), gateways...))
 	for _, r := range gateways[0].OpenReports() {
-		if err := gateways[0].hearReports(laptops[1], m.dismissal("admin1", r)); err != nil {
+		desk := laptops[1]
+		if err := desk.Reports(desk.time(), func(b *reports.Book) error { return b.Receive(desk.key, m.dismissal("admin1", r)) }); err != nil {
 			t.Fatal(err)
 		}
+		desk.drain()
 	}
-	m.await("its own reports to be dismissed", time.Second, every(holding(0), gateways...))
+	m.await("its own reports to be dismissed", time.Second, every(holding(0), append(gateways, laptops[1:]...)...))
+	err := gateways[0].hearReports(thief, sign(thief.name, reports.Claim{Device: laptops[1].key, Time: 50}))
+	if !errors.Is(err, wire.ErrBarred) || !holding(0)(gateways[0]) {
+		t.Errorf("its next report gave %v", err)
+	}
 }
 
 func TestAPeerThatWasBehindGetsTheReportLater(t *testing.T) {

@@ -69,9 +69,10 @@ func TestTheReportThatLedToAnOutdatedRemovalOpensAgain(t *testing.T) {
 	theft := d.report("clinic-1-device-3", phone, 1)
 	lie := d.report(phone, nurse, 1)
 	want(t, d.hear(theft, lie), nil)
-	want(t, d.Receive(peer, d.dismissal("admin1", lie)), nil)
 	d.barred[d.org.Key(phone)] = true
 	d.outdate()
+	d.wantReportsOn(t, nurse)
+	want(t, d.Receive(peer, d.dismissal("admin1", lie)), nil)
 	d.wantReportsOn(t)
 	if d.outdate(phone); !slices.Equal(d.Waiting(), []Report{theft}) {
 		t.Errorf("got %v, want the report of the theft and none by the thief", d.Waiting())

@@ -106,13 +106,18 @@ func TestAReportersQuotaOutlastsIt(t *testing.T) {
 	honest := d.report(nurse, "clinic-1-device-3", 0)
 	want(t, d.hear(honest), nil)
 	d.barred[d.org.Key(phone)] = true
+	before := d.Waiting()
 	d.restart()
 	want(t, d.hear(d.report(phone, nurse, Quota)), ErrQuota)
+	if len(before) != Quota+1 || !slices.Equal(d.Waiting(), before) {
+		t.Errorf("the removal changed what waits from %v to %v", before, d.Waiting())
+	}
 	for i := range Quota {
 		want(t, d.Receive(peer, d.dismissal("admin1", d.report(phone, nurse, i))), nil)
 	}
 	_, err := d.File(d.org.Signer(phone), Claim{Device: d.org.Key(nurse), Time: Quota})
 	want(t, err, roster.ErrNotMember)
+	want(t, d.hear(before...), nil) // from a peer that has missed the dismissals
 	if d.restart(); !slices.Equal(d.Waiting(), []Report{honest}) {
 		t.Errorf("a removed device's dismissed reports still wait: %v", d.Waiting())
 	}
