@@ -188,6 +188,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 		p.readsLoad = m.Flags&Tiered != 0
 	}
 	answer := n.report(Answer, from, m.Nonce)
+	if n.findingOut() { // the neighbour knows better
+		answer.Flags |= m.Flags & Lost
+	}
 	if m.Flags&Tiered != 0 && n.view.Known(from) {
 		n.tellLoad(&answer, from)
 	}

@@ -44,6 +44,17 @@ func (n *Node) Unheard(now time.Duration) time.Duration {
 
 func (n *Node) inTouch() bool { return !n.lost || slices.ContainsFunc(n.far, n.sound) }
 
+// findingOut reports whether this device is no voucher, has only just started or moved, and has yet to hear from those that it goes by.
+func (n *Node) findingOut() bool {
+	if n.now-n.movedAt > 2*timing.Pass || n.view.IsVoucher(n.view.Self) {
+		return false
+	}
+	if n.border {
+		return !slices.ContainsFunc(n.far, n.lately)
+	}
+	return !slices.ContainsFunc(n.lowerSources(), n.lately)
+}
+
 // sound reports whether a hub has lately answered, and is not lost.
 func (n *Node) sound(p *peer) bool { return n.lately(p) && !p.lost }
 

@@ -605,3 +605,24 @@ func TestTheDevicesOfALostSiteBeginAtDifferentHubs(t *testing.T) {
 		t.Errorf("%d devices began at %d of the 5 hubs", len(first), len(tries))
 	}
 }
+
+func TestNeighboursThatRestartDoNotEndASitesSilence(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 6, slices.Repeat([]int{8}, 8)...)
+	w.drops = func(from, to *device, _ Send) bool { return (from.site == 7) != (to.site == 7) }
+	w.pass(time.Minute)
+	laptops := slices.SortedFunc(slices.Values(w.sites[7][1:]), func(a, b *device) int { return a.key.Compare(b.key) })
+	for _, d := range laptops[:3] {
+		d.start(w.roster, Surroundings{}) // it has yet to look around
+	}
+	w.pass(time.Second)
+	for _, d := range laptops[:3] {
+		d.do(func(now time.Duration) { d.Survey(now, w.around(d, firstN(6))) })
+	}
+	w.pass(time.Minute)
+	for i, d := range laptops[3:] {
+		if unheard := d.Unheard(w.Now()); unheard < 100*time.Second {
+			t.Errorf("laptop %d has not heard for %v", i, unheard)
+		}
+	}
+}
