@@ -39,11 +39,16 @@ func (b *board) refused(c *named) bool {
 	if len(c.Remove) == 1 || len(b.Rejecters(c.Change, c.id)) < quorum {
 		return b.opposed(c, enough)
 	}
-	// Its rejecters have said nothing of the keys that other changes remove too.
-	apart := b.ListedApart(c.Change)
-	own := roster.Change{Base: c.Base, Remove: lists.Filter(c.Remove, func(key wire.Key) bool { return !apart[key] })}
+	// Its rejecters have not said no to the keys that other changes remove too.
+	apart := b.AskersApart(c.Change, func(wire.Hash) bool { return false })
+	turnedDown := b.TurnedDown(c.id)
+	own := roster.Change{Base: c.Base, Remove: lists.Filter(c.Remove, func(key wire.Key) bool {
+		r, _ := b.Ledger.Removal(key)
+		overruled := turnedDown && len(lists.Without(r.Signers, b.Ledger.Outvoted(key))) == 0
+		return len(apart[key]) == 0 && !overruled
+	})}
 	if len(own.Remove) == 0 {
-		return b.TurnedDown(c.id)
+		return turnedDown
 	}
 	return b.opposed(&named{Change: &own}, enough)
 }

@@ -84,3 +84,35 @@ func TestAListUnderQuarantineStaysOneChange(t *testing.T) {
 		t.Errorf("there are %d certificates, and %d changes wait", len(c), len(signer.Survey(w.mesh).Waiting))
 	}
 }
+
+func TestRejectingTwoListsReleasesTheDeviceThatTheyShare(t *testing.T) {
+	for _, second := range []int{1, 2} {
+		w, both := twoMissing(t)
+		one := w.propose(1, w.mesh, both)
+		other := w.propose(second, w.mesh, roster.Change{Remove: []wire.Key{both.Remove[0], w.org.Key("clinic-4-device-2")}})
+		for admin := 3; admin <= 7; admin++ {
+			w.reject(one, admin)
+			w.reject(other, admin)
+		}
+		if waiting := signer.Survey(w.mesh).Waiting; len(w.mesh.Suspended())+len(waiting) > 0 {
+			t.Errorf("%d devices are suspended, and %d changes wait", len(w.mesh.Suspended()), len(waiting))
+		}
+	}
+}
+
+func TestARejectedListStaysRejectedOnceAShorterRemovalIsWithdrawn(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		w, both := twoMissing(t)
+		short, wrong := w.propose(1, w.mesh, w.remove(thief)), w.propose(2, w.mesh, both)
+		if early {
+			w.reject(short, 1)
+		}
+		w.reject(wrong, 3, 4, 5, 6, 7)
+		if w.reject(short, 1); w.listed(wrong) || len(w.mesh.Suspended()) > 0 {
+			t.Errorf("%d devices are suspended, and the list waits: %v", len(w.mesh.Suspended()), w.listed(wrong))
+		}
+		if w.propose(8, w.mesh, both); !w.listed(wrong) || len(w.mesh.Suspended()) != 2 {
+			t.Error("another admin cannot ask for it again")
+		}
+	}
+}

@@ -310,6 +310,12 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
 	orders := b.Ledger.Orders()
 	slices.SortStableFunc(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
+	turnedDown := map[wire.Hash]bool{}
+	for _, h := range b.order {
+		if h.removal && len(h.Remove) > 1 {
+			turnedDown[h.public] = b.TurnedDown(h.id) && b.refused(h.named)
+		}
+	}
 	listed := map[wire.Key][]chain.Order{}
 	for _, o := range orders {
 		for i := 0; i < len(o.Keys) && len(o.Keys) > 1; i++ {
@@ -319,7 +325,7 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	for _, o := range orders {
 		voters := voted[chain.RemovalID(o.Keys)]
 		byVotes := lists.Every(o.Sigs, func(sig chain.Signature) bool { return slices.Contains(voters, sig.Admin) })
-		if byVotes || repeatsAList(o, listed) || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
+		if byVotes || turnedDown[chain.RemovalID(o.Keys)] || repeatsAList(o, listed) || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
 			continue
 		}
 		bare = append(bare, o.Keys)

@@ -13,7 +13,9 @@ import (
 // words holds the withdrawals that the owner's decisions call for, until they are signed.
 type words struct {
 	no, yes chain.Withdrawal
-	// opposes holds, for each key in no, the admins whose signatures against it the owner rejects.
+	// aside holds the keys on which the owner rejects only some signatures. The word is a renewal, with no order.
+	aside []wire.Key
+	// opposes holds, for each key in no or aside, the admins whose signatures against it the owner rejects.
 	opposes map[wire.Key][]wire.Key
 	// ahead means that what the record has yet to hand over waits behind them.
 	ahead bool
@@ -66,20 +68,28 @@ func (s *Signer) retract(c *roster.Change) {
 	id := c.ID()
 	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) && !s.removesApart(key, c) })
 	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
-	listedApart := s.ListedApart(c, s.Self)
+	askers, own := s.AskersApart(c, s.Record.Rejects), lists.Set(s.SignedRemovals())
+	if s.opposes == nil {
+		s.opposes = map[wire.Key][]wire.Key{}
+	}
 	for _, key := range keys {
 		accusers := s.Ledger.Accusers(key)
 		// To reject a list or a replacement is to say nothing against a removal that others have asked for by itself.
-		if listedApart[key] || !c.OnlyRemoves() && len(lists.Without(s.accusersApart(key, id), []wire.Key{s.Self})) > 0 {
-			if !slices.Contains(accusers, s.Self) && !slices.Contains(s.SignedRemovals(), key) {
+		signed := slices.Contains(accusers, s.Self) || own[key]
+		switch others := lists.Without(askers[key], []wire.Key{s.Self}); {
+		case len(others) > 0:
+			accusers = lists.Without(accusers, others)
+			if !signed && !s.withdrew(key) {
+				s.opposeOnly(key, accusers)
+				continue
+			}
+		case !c.OnlyRemoves() && len(lists.Without(s.accusersApart(key, id), []wire.Key{s.Self})) > 0:
+			if !signed {
 				continue
 			}
 			accusers = nil
 		}
 		if !s.withdrew(key) || slices.ContainsFunc(accusers, func(admin wire.Key) bool { return !s.Opposes(s.Self, admin, key) }) {
-			if s.opposes == nil {
-				s.opposes = map[wire.Key][]wire.Key{}
-			}
 			s.no.Keys, s.opposes[key] = append(s.no.Keys, key), append(s.opposes[key], accusers...)
 		}
 	}
@@ -91,6 +101,13 @@ func (s *Signer) retract(c *roster.Change) {
 		s.retractByID(id)
 	}
 	s.Record.disown(lists.Set(keys))
+}
+
+// opposeOnly rejects some admins' signatures against a key, and not its removal.
+func (s *Signer) opposeOnly(key wire.Key, admins []wire.Key) {
+	if len(lists.Without(admins, s.opposed(key))) > 0 {
+		s.aside, s.opposes[key] = append(s.aside, key), append(s.opposes[key], admins...)
+	}
 }
 
 // retractByID says no to a change or a pardon. Saying it twice would also take back the votes cast in between, on a quorum's word.
@@ -322,7 +339,7 @@ func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
 
 // OwesWords reports whether a withdrawal is due to be signed, or anything waits behind one.
 func (s *Signer) OwesWords() bool {
-	return s.ahead || len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
+	return s.ahead || len(s.aside)+len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
 }
 
 // signWords signs the withdrawals that are due. A signature is taken back whole, so it
@@ -332,6 +349,7 @@ func (s *Signer) signWords() error {
 	if !s.OwesWords() {
 		return nil
 	}
+	aside := chain.Withdrawal{Renews: true, Keys: lists.Without(s.aside, no.Keys)}
 	var rest []wire.Key
 	for _, o := range slices.Concat(s.Record.Orders, s.ownOrders()) {
 		if len(lists.Among(no.Keys, o.Keys)) > 0 {
@@ -340,7 +358,7 @@ func (s *Signer) signWords() error {
 	}
 	s.Record.Orders = lists.Filter(s.Record.Orders, func(o chain.Order) bool { return len(lists.Among(no.Keys, o.Keys)) == 0 })
 	s.words, yes.Renews = words{}, true
-	err := errors.Join(s.signApart(no, opposes), s.signApart(yes, nil))
+	err := errors.Join(s.signApart(no, opposes), s.signApart(aside, opposes), s.signApart(yes, nil))
 	if err == nil && ahead { // an earlier renewal may have revived the very signature that is now taken back
 		s.read(s.afresh())
 	}
