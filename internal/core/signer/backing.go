@@ -41,10 +41,10 @@ func (b *board) refused(c *named) bool {
 	}
 	// Its rejecters have not said no to the keys that other changes remove too.
 	apart := b.AskersApart(c.Change, func(wire.Hash) bool { return false })
-	turnedDown := b.TurnedDown(c.id)
+	turnedDown := b.TurnedDown(c.id) && !b.settled(c)
 	own := roster.Change{Base: c.Base, Remove: lists.Filter(c.Remove, func(key wire.Key) bool {
 		r, _ := b.Ledger.Removal(key)
-		overruled := turnedDown && len(lists.Without(r.Signers, b.Ledger.Outvoted(key))) == 0
+		overruled := turnedDown && (b.Ledger.Barred(key) || len(lists.Without(r.Signers, b.Ledger.Outvoted(key))) == 0)
 		return len(apart[key]) == 0 && !overruled
 	})}
 	if len(own.Remove) == 0 {

@@ -58,6 +58,11 @@ func TestRejectingAWrongListLeavesTheRightRemovalBe(t *testing.T) {
 	if !w.listed(right) || w.listed(wrong) || !w.onlyTheThief(w.mesh.Suspended()) {
 		t.Fatalf("%d devices are suspended, and these wait: %+v", len(w.mesh.Suspended()), signer.Survey(w.mesh).Waiting)
 	}
+	w.stalled = true
+	if w.approve(w.mesh, right, 3, 4, 5, 6); !w.mesh.Barred(w.org.Key(thief)) || w.listed(wrong) {
+		t.Fatal("the thief is not cut off, or the rejected list waits again")
+	}
+	w.stalled = false
 	w.routine(3, 4, 5, 6, 7, 3, 4, 5, 6, 7)
 	w.expect("-"+thief, mislaid)
 }
