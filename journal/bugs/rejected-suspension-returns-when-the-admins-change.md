@@ -8,3 +8,4 @@
 - **Not chosen.** Passing on retired admins' words would let a stolen retired key help to free a thief.
 - **Failed attempt.** We counted every retired admin as against. Another tester then freed a thief by replacing one of the signers, so we undid that.
 - **Test.** `TestARejectedSuspensionOutlastsAChangeOfAdmins` and `TestARejectedSuspensionOutlastsItsRejecters`.
+- **A later case.** Another tester retired a rejecter while quarantine was off, and nothing was logged. Now it is, for removals of up to 64 devices: `TestARejectionOutlastsItsAdminsWhileQuarantineIsOff`.

@@ -107,7 +107,11 @@ func (l *Ledger) Outvoted(key wire.Key) []wire.Key {
 
 // Releases returns those that rest on rejections alone, and keep a signature from suspending a device.
 func (l *Ledger) Releases() (all []roster.Release) {
-	for _, key := range lists.Filter(sortedKeys(l.book.naming), l.Roster().MaySuspend) {
+	short := func(id wire.Hash) bool { return len(l.book.orders[id].Keys) <= urgentList }
+	exposed := func(key wire.Key) bool { // now, or once the tags or the setting change
+		return l.Roster().MaySuspend(key) || l.Roster().Has(key) && slices.ContainsFunc(l.book.naming[key], short)
+	}
+	for _, key := range lists.Filter(sortedKeys(l.book.naming), exposed) {
 		for _, signer := range sortedSet(l.Outvoted(key)) {
 			if r := (roster.Release{Device: key, Signer: signer}); !l.Barred(key) && !l.Roster().Released(r) {
 				all = append(all, r)

@@ -176,6 +176,15 @@ func TestARejectedSuspensionOutlastsItsRejecters(t *testing.T) {
 	}
 }
 
+func TestARejectionOutlastsItsAdminsWhileQuarantineIsOff(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.reject(w.propose(9, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
+	w.land(w.retiring(6), 2, 3, 4, 5, 6)
+	if w.quarantine(texted); len(w.mesh.Suspended()) > 0 {
+		t.Error("the device is suspended")
+	}
+}
+
 func TestARetirementThatMissedARejectionIsProposedAfresh(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.quarantine(texted)
