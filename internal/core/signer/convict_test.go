@@ -123,3 +123,22 @@ func TestTheAdviceOnAFreezeCanBeFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPardonedAdminsOtherCommandRevivesNoRemoval(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	dark := w.mesh.Clone()
+	w.signRemoval(w.mesh, 9, 1, 2, 3)
+	w.signRemoval(dark, 4)
+	original := w.records[9]
+	delete(w.records, 9)
+	w.doubleSign(9)
+	w.sync(dark)
+	w.pardon(9, 5, 6, 7, 8, 4)
+	w.records[9] = original
+	if w.propose(9, w.mesh, w.add("unrelated")); w.mesh.Barred(w.org.Key(texted)) {
+		t.Fatal("it removed the device")
+	}
+	if !w.signRemoval(w.mesh, 9) {
+		t.Fatal("asking again did not")
+	}
+}

@@ -215,6 +215,22 @@ func (r *Record) restore(l *chain.Ledger, admin wire.Key) (restored int) {
 	return restored
 }
 
+// forgetAtAPardon drops the removals that a conviction took back, if the admin has been pardoned since the record last saw the log.
+func (r *Record) forgetAtAPardon(l *chain.Ledger, admin wire.Key) {
+	if !slices.ContainsFunc(l.Head().Mandate().Pardons, func(p chain.Pardon) bool { return p.Admin == admin && Above(p.Below, r.Seen) }) {
+		return
+	}
+	gone := map[wire.Key]bool{}
+	r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool {
+		for _, key := range o.Keys {
+			held, _ := l.Removal(key)
+			gone[key] = o.Named() && !l.Barred(key) && !slices.Contains(held.Signers, admin)
+		}
+		return !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return gone[key] })
+	})
+	r.disown(gone)
+}
+
 // forget drops what the accepted log has settled.
 func (r *Record) forget(l *chain.Ledger) {
 	head := l.Head()

@@ -82,6 +82,7 @@ func Open(key wire.Signer, record *Record, l *chain.Ledger) *Signer {
 	s := &Signer{Record: record, Self: key.Public(), key: key, device: l}
 	s.asked = map[wire.Hash]bool{}
 	s.foreseen = record.Foreseen
+	record.forgetAtAPardon(l, s.Self)
 	record.forget(l)
 	s.Restored = record.restore(l, s.Self)
 	l = s.afresh()
