@@ -67,7 +67,7 @@ func (r *Replica) Forgot(now clock.Time, admin wire.Key) (awaited []wire.Key, _ 
 }
 
 var errInDoubt = errors.New("this voucher was restored too, and this key's forgotten vote may have completed a change; " +
-	"have the other admins approve what waits or sign here, and then run this again")
+	"have the other admins approve what waits or sign here, do what 'qmesh status' then says, and run this again")
 
 func (r *Replica) noteForgot(admins ...wire.Key) {
 	for _, admin := range lists.Filter(admins, r.mayAttend) {
