@@ -15,12 +15,13 @@ import (
 
 // arguments holds those of every method.
 type arguments struct {
-	Key      wallet.Locked `json:"key"`
-	Log      wire.Hash     `json:"log"`
-	Lock     wallet.Lock   `json:"lock"`
-	Record   []byte        `json:"record"`
-	Verified []wire.Hash   `json:"verified"`
-	Taps     []wallet.Tap  `json:"taps"`
+	Key       wallet.Locked `json:"key"`
+	Log       wire.Hash     `json:"log"`
+	Lock      wallet.Lock   `json:"lock"`
+	Record    []byte        `json:"record"`
+	Verified  []wire.Hash   `json:"verified"`
+	Taps      []wallet.Tap  `json:"taps"`
+	Answering []wire.Key    `json:"answering"`
 }
 
 func call(w *wallet.Wallet, method string, a arguments, snapshot js.Value) string {
@@ -37,6 +38,7 @@ func call(w *wallet.Wallet, method string, a arguments, snapshot js.Value) strin
 		w.Key = a.Key
 		return reply(w.Load(data, a.Verified))
 	case "sign":
+		w.Answering = a.Answering
 		return reply(w.Sign(a.Lock, a.Record, a.Taps))
 	}
 	return reply("", fmt.Errorf("no method %q", method))

@@ -14,7 +14,7 @@ An independent tester (a model) of the whole mesh lost the voucher after the las
 
 ## Still open
 
-A saved authority entry needs its own seal, which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon, if a phone signs an earlier approval again along with a removal,
+A saved authority entry needs its own seal, which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon,
 or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed, on paper:
 
 | way out | why not |

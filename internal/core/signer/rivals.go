@@ -1,6 +1,10 @@
 package signer
 
 import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
 
@@ -27,4 +31,22 @@ func (s *Session) leavesAWayOn(e chain.Entry) error {
 		return err
 	}
 	return s.CheckVouchers(s.Ledger.Node(h.Hash()) == nil)
+}
+
+// Choosers lists the vouchers that seal, and that a ledger does not bar.
+func Choosers(l *chain.Ledger) []wire.Key {
+	return slices.DeleteFunc(slices.Clone(l.Roster().Authority().Sealing().Vouchers), l.Barred)
+}
+
+// QuorumAnswers says so if too few Choosers answer to seal an entry. Ask returns those of some keys that do.
+func QuorumAnswers(l *chain.Ledger, ask func([]wire.Key) ([]wire.Key, error)) error {
+	a, left := l.Roster().Authority().Sealing(), Choosers(l)
+	if len(left) < a.Q() {
+		return fmt.Errorf("only %d of the %d vouchers are not cut off", len(left), len(a.Vouchers))
+	}
+	answered, err := ask(left)
+	if err == nil && len(answered) < a.Q() {
+		err = fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
+	}
+	return err
 }

@@ -108,23 +108,18 @@ func (s *sitting) upToDate(ctx context.Context) error {
 
 // quorumAnswers says so if too few vouchers answer this device to seal an entry. Those that a ledger bars do not count.
 func (s *sitting) quorumAnswers(ctx context.Context, l *chain.Ledger) error {
-	a := l.Roster().Authority().Sealing()
-	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), l.Barred))
-	if err == nil && len(answered) < a.Q() {
-		err = fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
-	}
-	return err
+	return signer.QuorumAnswers(l, func(keys []wire.Key) ([]wire.Key, error) { return s.svc.Answering(ctx, keys) })
 }
 
 // checkRival refuses to pass over a saved entry unless the vouchers are there to choose. As with a change of
 // vouchers, an approver with no daemon relies on the proposer's check. The ledger is the session's, with any order that it has just completed.
-func (s *sitting) checkRival(ctx context.Context, l *chain.Ledger, proposer bool) (err error) {
-	a := l.Roster().Authority().Sealing()
-	if left := slices.DeleteFunc(slices.Clone(a.Vouchers), l.Barred); len(left) < a.Q() {
-		err = fmt.Errorf("only %d of the %d vouchers are not cut off", len(left), len(a.Vouchers))
-	} else if sole, _ := s.lacksNews(ctx); !sole && (proposer || s.connected()) {
-		err = s.quorumAnswers(ctx, l)
-	}
+func (s *sitting) checkRival(ctx context.Context, l *chain.Ledger, proposer bool) error {
+	err := signer.QuorumAnswers(l, func(keys []wire.Key) ([]wire.Key, error) {
+		if sole, _ := s.lacksNews(ctx); sole || !proposer && !s.connected() {
+			return keys, nil
+		}
+		return s.svc.Answering(ctx, keys)
+	})
 	if err != nil {
 		return withNext(fmt.Errorf("this would be the rival of a saved entry, and only a quorum of vouchers can choose between two: %w", err),
 			"run this again where they answer, or if they are gone for good run 'qmesh reseat' first")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
 
@@ -31,7 +32,7 @@ func (d *Desk) routeCalls() {
 	d.mux.Handle("POST /api/pair", d.handle(d.pair))
 	d.mux.Handle("GET /api/vault", d.handle(d.forBrowser(d.openVault)))
 	d.mux.Handle("POST /api/vault", d.handle(d.forBrowser(d.keep)))
-	for pattern, c := range map[string]adminCall{"GET /api/state": d.state, "GET /api/snapshot": d.snapshot} {
+	for pattern, c := range map[string]adminCall{"GET /api/state": d.state, "GET /api/snapshot": d.snapshot, "GET /api/answering": d.answering} {
 		d.mux.Handle(pattern, d.handle(d.forBrowser(d.ifEnrolled(c))))
 	}
 }
@@ -144,4 +145,14 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 func (d *Desk) snapshot(w http.ResponseWriter, r *http.Request, _ wire.Key) error {
 	data, err := d.cfg.Device.Export(r.Context(), api.Signing)
 	return unlessHeld(w, r, data, err)
+}
+
+// answering lists the vouchers that could seal an entry now.
+func (d *Desk) answering(w http.ResponseWriter, r *http.Request, _ wire.Key) error {
+	l, err := d.ledger(r.Context())
+	if err != nil {
+		return err
+	}
+	answered, err := d.cfg.Device.Answering(r.Context(), signer.Choosers(l))
+	return answer(w, answered, err)
 }

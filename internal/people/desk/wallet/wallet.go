@@ -21,7 +21,10 @@ import (
 
 // A Wallet is one page's use of one key. Call Load first.
 type Wallet struct {
-	Key    Locked
+	Key Locked
+	// Answering holds the vouchers that have just answered the desk. It is nil if they were not asked.
+	Answering []wire.Key
+
 	ledger *chain.Ledger
 }
 
@@ -126,6 +129,8 @@ type Signed struct {
 	Dismissals [][]byte `json:"dismissals"`
 	// Held says why something approved could not be signed yet.
 	Held string `json:"held"`
+	// AskVouchers means that a vote was held for want of Wallet.Answering. Discard all this, and sign again with that.
+	AskVouchers bool `json:"ask_vouchers,omitempty"`
 	// Outcome says what a rejection did, since that may take its card away. It holds only what stays true.
 	Outcome string `json:"outcome"`
 	// Spared holds the first few devices whose removal was rejected, and Suspended those of them that were suspended.
@@ -215,20 +220,46 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 	if err != nil {
 		return Signed{}, err
 	}
+	return w.signWith(key, record, taps)
+}
+
+var errRival = errors.New("it would compete with a change that is already saved, and only the clinics' gateways can choose between two. Tell your IT lead")
+
+// checkRival is a session's CheckVouchers. It sets needed if the outcome hangs on who answers.
+func (w *Wallet) checkRival(l *chain.Ledger, needed *bool) error {
+	err := signer.QuorumAnswers(l, func(keys []wire.Key) ([]wire.Key, error) {
+		*needed = true
+		return lists.Among(keys, w.Answering), nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errRival, err)
+	}
+	return nil
+}
+
+func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, error) {
 	s, err := begin(w.ledger, key, record)
 	if err != nil {
 		return Signed{}, err
 	}
+	var needsVouchers bool
+	s.CheckVouchers = func(bool) error { return w.checkRival(s.Ledger, &needsVouchers) }
 	spared, err := decide(s, taps)
 	if err != nil {
 		return Signed{}, err
 	}
 	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
-	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld, Unattended: slices.ContainsFunc(taps, Tap.unattended)})
+	unattended := slices.ContainsFunc(taps, Tap.unattended)
+	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld, Unattended: unattended})
 	if err != nil {
 		return Signed{}, err
 	}
 	signed := Signed{Record: w.Key.encodeRecord(s.Record), Spared: spared[:min(len(spared), MaxSpared)]}
+	signed.AskVouchers = needsVouchers && w.Answering == nil
+	refused := errors.Is(result.Held, errRival) && !signed.AskVouchers
+	if refused && unattended && result.Bundle.Empty() { // so that the page tries again
+		return Signed{}, result.Held
+	}
 	signed.Suspended = lists.Filter(signed.Spared, func(key wire.Key) bool { return len(w.ledger.Suspenders(key)) > 0 })
 	if !result.Bundle.Empty() {
 		signed.Bundle = result.Bundle.Encode()

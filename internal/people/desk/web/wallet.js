@@ -132,6 +132,14 @@ export async function forRecovery(key, lock) {
   return { key: await spare.seal(secret, key), passkey_token: await passkey.token({ secret }) };
 }
 
+// signAsking has the desk call the vouchers if a vote needs them. Silence holds back only that vote, and never a removal's order.
+async function signAsking(args) {
+  const signed = await signer("sign", args);
+  if (!signed.ask_vouchers) return signed;
+  const answering = await desk("answering", { patience: 8000 }).catch(() => null);
+  return signer("sign", { ...args, answering: answering ?? [] });
+}
+
 // sign either fails and has signed nothing, or stores what sync is to deliver. It returns why part was held back.
 // listed means that the cards are among those that wait, and not the admin's own proposals.
 export function sign(lock, taps, cards, listed) {
@@ -139,7 +147,7 @@ export function sign(lock, taps, cards, listed) {
     await settle();
     await load();
     const { revision, record } = await stored();
-    const { held, outcome, spared, suspended, ...signed } = await signer("sign", { lock, taps, record });
+    const { held, outcome, spared, suspended, ...signed } = await signAsking({ lock, taps, record });
     await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, listed, outcome, spared, suspended, before: record } } });
     return held;
   });
