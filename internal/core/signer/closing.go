@@ -26,6 +26,11 @@ func (s *Session) Outgrows(c roster.Change) (positions []uint64) {
 	return positions
 }
 
+// ClosesUnasked reports whether a change outgrows a quorum that the log's format cannot keep open.
+func (s *Session) ClosesUnasked(c roster.Change) bool {
+	return !c.Close && s.Ledger.Roster().CheckFormat(&roster.Change{KeepOpen: s.Outgrows(c)}) != nil
+}
+
 // RetiresAQuorum reports whether a change of admins leaves enough retired keys to make a quorum that is open today.
 func (s *Session) RetiresAQuorum(c roster.Change) bool {
 	after := s.afterStep(c)

@@ -80,11 +80,6 @@ func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context, otherwise string)
 	return nil
 }
 
-// closesUnasked reports whether a change outgrows a quorum that the log's format cannot keep open.
-func (s *sitting) closesUnasked(c roster.Change) bool {
-	return !c.Close && s.ledger.Roster().CheckFormat(&roster.Change{KeepOpen: s.view.Outgrows(c)}) != nil
-}
-
 // checkStepCloses refuses a change of admins that would close a quorum while a site is dark, or leave one open that the owner means to close.
 func (s *sitting) checkStepCloses(ctx context.Context, item signer.Item) error {
 	c := item.Change()
@@ -93,7 +88,7 @@ func (s *sitting) checkStepCloses(ctx context.Context, item signer.Item) error {
 		return withNext(fmt.Errorf("this waits already as %s, which keeps the former quorum open", item.ID),
 			"have its signers reject that and run this again, or approve it and then run 'qmesh admin close --force'")
 	}
-	if s.force || !s.closesUnasked(c) {
+	if s.force || !s.view.ClosesUnasked(c) {
 		return nil
 	}
 	if s.notef("Change %s closes today's admins' authority, as 'qmesh admin close' does.", item.ID); !s.connected() {
@@ -113,7 +108,7 @@ func (s *sitting) withClosing(ctx context.Context, c roster.Change) (_ roster.Ch
 		c.Close = true
 		return c, true, nil
 	}
-	if s.closesUnasked(c) {
+	if s.view.ClosesUnasked(c) {
 		return c, false, nil
 	}
 	// No removal waits for a roll call.

@@ -360,7 +360,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	}
 	card.mindReports()
 	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
-	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.RivalsASavedEntry(item))
+	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.ClosesUnasked(c) || t.session.RivalsASavedEntry(item))
 	return card
 }
 
