@@ -73,3 +73,9 @@ and the queue of tunnels' packets, which could hold 2 MiB and more. The queue's 
 I expected the garbage and the collector to matter, and neither did alone. A heap of just under 8 MiB could grow to 12, and one of just over only to 9.6. The rule that was kept removes that step.
 It leaves heaps of up to 5 MiB their room, which [shortens cut-offs in a burst](bursts.md).
 The short queue is for userspace mode only. On Linux a real socket's packets bypass the queue, so it serves the TCP fallback, other systems and the lab. Its cost in speed there was not measured.
+
+## The lab's own weight
+
+Bug fixes made the program 1.1 MB larger, and the test failed at 50.5 MB on a busy machine. Its daemon is the test's program, which was 8.7 MB larger than the shipped one.
+The lab's `rpc.Server` finds methods by reflection, so the linker kept every unused method of the product and its libraries. The lab now lists its eight calls.
+That took 5.7 MB off the program, and the peak went from 48.6 MB in one run to 44.1 and 44.7 in two. The shipped program gains nothing by it, and has that much more room under the test's limit.

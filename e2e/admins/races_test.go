@@ -252,7 +252,7 @@ func TestDoubleSignerFreezesAndThaws(t *testing.T) {
 func TestFreezeSurvivesAPowerCut(t *testing.T) {
 	c := startCoop(t, threeJoining[:len(threeJoining)-1]+`, {on: clinic4, own_disk: true}]`)
 	c.signTwice()
-	c.Remove("clinic3-2")
+	c.each([]int{2, 3, 4, 6}, "clinic2-1", "approve", c.as(1, "clinic2-1", "remove", "clinic3-2")) // admin5 is convicted
 	c.WaitStatus("barred in the freeze", rig.AdminPatience, func(s api.Status) bool { return slices.Contains(s.Barred, "clinic3-2") }, "clinic4")
 	time.Sleep(time.Second) // status shows a proof before its sync
 	c.Fault(scenario.Partition, "clinic4")

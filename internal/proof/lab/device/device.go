@@ -13,7 +13,6 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
-	"net/rpc"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -93,25 +92,17 @@ type Pipe struct {
 
 // Serve runs a device until its standard input ends, and then shuts it down.
 func Serve() error {
-	d, server := new(Device), rpc.NewServer()
-	if err := server.Register(d); err != nil {
-		return err
-	}
-	server.ServeConn(Pipe{os.Stdin, noClose{os.Stdout}})
+	d := new(Device)
+	err := d.answer(os.Stdin, os.Stdout)
 	if d.recorder != nil {
 		defer d.recorder.flush()
 	}
 	if d.traffic == nil {
-		return nil
+		return err
 	}
 	d.traffic.setFlows(nil)
-	return d.daemon.Close()
+	return errors.Join(err, d.daemon.Close())
 }
-
-// noClose leaves the output open, as the runner takes its end for the end of the process.
-type noClose struct{ io.Writer }
-
-func (noClose) Close() error { return nil }
 
 // Start starts the daemon.
 func (d *Device) Start(c Config, _ *None) error {
