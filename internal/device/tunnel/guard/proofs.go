@@ -70,11 +70,11 @@ func followProof(p netplan.Proof, n netplan.Neighbourhood) (_ netplan.Proof, sta
 // maxPlaces is enough for a laptop that tours a region's clinics.
 const maxPlaces = 32
 
-// keepPlaces adds the proofs that know a router which no place has.
+// keepPlaces adds the proofs that know a router, unless a place has it and the same own address.
 func keepPlaces(places, proofs []netplan.Proof) []netplan.Proof {
 	for _, p := range proofs {
 		same := func(place netplan.Proof) bool {
-			return place.Hosts == p.Hosts && place.Router == p.Router && place.RouterMAC == p.RouterMAC
+			return place.Hosts == p.Hosts && place.Own == p.Own && place.Router == p.Router && place.RouterMAC == p.RouterMAC
 		}
 		if p.RouterMAC != "" && !p.StandIn && !slices.ContainsFunc(places, same) { // a stand-in may be a laptop, which goes home too
 			places = append(slices.Clip(places), p)

@@ -277,13 +277,14 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 	}
 }
 
-// borrows reports whether an uplink has given this machine an address that it has called through the tunnel, with no sign that it has
+// borrows reports whether an uplink has given this machine an address that it knows as another's, with no sign that it has
 // taken that machine's place. A server must go on calling itself where its gateway is dead, or is on another LAN and proves nothing.
 func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
 	holds := func(n Network) bool { return n.Prefix.Contains(local.Own) }
 	named := func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name }
+	visited := slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Hosts.Contains(local.Own) })
 	switch {
-	case !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
+	case !visited && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
 		return false
 	case slices.ContainsFunc(p.Proved, holds), slices.ContainsFunc(s.Settings.Subnets, named):
 		return false
