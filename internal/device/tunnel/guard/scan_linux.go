@@ -101,14 +101,7 @@ func routerMAC(link netplan.Link, router netip.Addr) string {
 }
 
 // routeTo returns the route that the kernel would take to a host, or the zero value. Own is set only if the host is this machine.
-// Package netlink grows its caller's stack to 128 KiB, and a relayed flow would keep that, so another goroutine asks.
 func routeTo(host netip.Addr) netplan.Network {
-	found := make(chan netplan.Network)
-	go func() { found <- askRoute(host) }()
-	return <-found
-}
-
-func askRoute(host netip.Addr) netplan.Network {
 	routes, err := netlink.RouteGetWithOptions(host.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
 	if err != nil || len(routes) == 0 {
 		return netplan.Network{}

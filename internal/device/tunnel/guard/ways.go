@@ -90,7 +90,15 @@ func (w *Ways) reachesAny(subnet netip.Prefix) (err error) {
 }
 
 // To fails if the system would reach a served host by another link than its own.
-func (w *Ways) To(host netip.Addr) (Way, error) {
+// Package netlink grows its caller's stack to 128 KiB, and a relayed flow would keep that, so another goroutine asks.
+func (w *Ways) To(host netip.Addr) (way Way, err error) {
+	var asking sync.WaitGroup
+	asking.Go(func() { way, err = w.find(host) })
+	asking.Wait()
+	return way, err
+}
+
+func (w *Ways) find(host netip.Addr) (Way, error) {
 	link, err := w.link(host)
 	if err != nil {
 		return Way{}, err

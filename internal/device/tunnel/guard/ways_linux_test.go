@@ -3,6 +3,8 @@ package guard
 import (
 	"net"
 	"net/netip"
+	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -23,5 +25,26 @@ func TestALinkStaysHomeToASharedAddressThatTheMachineHolds(t *testing.T) {
 	})
 	if !home {
 		t.Errorf("it is not: %v, %v", err, problems)
+	}
+}
+
+func TestAFlowThatLooksUpItsRouteKeepsASmallStack(t *testing.T) {
+	const flows = 500
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // each collection halves a stack
+	ways := NewWays(t.TempDir(), func() *view.View { return &view.View{Roster: roster.Empty()} })
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	routed := make(chan struct{})
+	for range flows {
+		go func() {
+			_, _ = ways.To(netip.MustParseAddr("127.0.0.1"))
+			routed <- struct{}{}
+			<-t.Context().Done()
+		}()
+		<-routed
+	}
+	runtime.ReadMemStats(&after)
+	if each := (int64(after.StackInuse) - int64(before.StackInuse)) / flows; each > 48<<10 {
+		t.Errorf("each flow holds %d KiB of stack", each>>10)
 	}
 }
