@@ -77,3 +77,15 @@ func TestAStreamOfRepliesKeepsItsNoteFresh(t *testing.T) {
 	s.restartFromDiary()
 	s.want("", "", down)
 }
+
+func TestANoteThatWaitedForAPartnerReopensNoSession(t *testing.T) {
+	s, _, down := session(t, "any -> device:archive udp/5000")
+	s.gate.PartnerNotes(false, s.now.Boot)
+	s.now.Boot += retellAfter
+	s.want("", "", down)
+	s.now.Boot += otherIdle
+	notes := s.gate.PartnerNotes(false, s.now.Boot)
+	s.gate = NewGate()
+	s.gate.Resume(notes, false, s.now.Boot, func() {})
+	s.want(ErrNoRule, "", down)
+}

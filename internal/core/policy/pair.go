@@ -146,6 +146,13 @@ func (g *Gate) PartnerNotes(afresh bool, now time.Duration) []Opening {
 	}
 	g.table.mirror.wake = func() {}
 	notes, _ := g.table.read(&g.table.mirror, afresh, now)
+	for i, o := range notes { // they may have waited long for the partner
+		if f := g.table.flows[o.tuple()]; o.Talking() && f != nil && f.session {
+			notes[i] = f.opening(o.tuple(), now)
+		} else if o.Talking() {
+			notes[i].Stage = fellSilent
+		}
+	}
 	return notes
 }
 
