@@ -83,6 +83,8 @@ type Expectations struct {
 	Vouchers bool `cbor:"1,keyasint,omitzero"`
 	// StandIns lists the sites with no voucher for which a device has spoken.
 	StandIns []string `cbor:"2,keyasint,omitempty"`
+	// Standbys lists the sites whose standbys have spoken beside their gateways.
+	Standbys []string `cbor:"3,keyasint,omitempty"`
 }
 
 // Expectations returns them as of the last Tick. They seldom change.
@@ -91,6 +93,9 @@ func (n *Node) Expectations() Expectations {
 	for _, s := range n.sites {
 		if len(s.speakers) == 1 && n.best(s) != nil {
 			e.StandIns = append(e.StandIns, s.network)
+		}
+		if s.paired && s.standbySpeaks {
+			e.Standbys = append(e.Standbys, s.network)
 		}
 	}
 	return e
@@ -103,5 +108,6 @@ func (n *Node) Expect(now time.Duration, v *view.View, e Expectations) {
 	n.touchedBefore = e.Vouchers
 	for _, s := range n.sites {
 		s.awaited = slices.Contains(e.StandIns, s.network)
+		s.standbySpeaks = slices.Contains(e.Standbys, s.network)
 	}
 }

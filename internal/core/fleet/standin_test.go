@@ -78,3 +78,15 @@ func TestALaptopAtHomeDoesNotEndTheAlarmOfAVoucherThatWasOff(t *testing.T) {
 		w.run(2 * promise)
 	}
 }
+
+func TestAVoucherThatRebootsStillMissesADeadStandby(t *testing.T) {
+	t.Parallel()
+	w, gateway, standby := pairedWorld(t)
+	standby.off = false
+	w.run(3 * time.Minute)
+	standby.off = true
+	w.run(3 * time.Minute)
+	w.reboot(w.gateways[0], time.Second)
+	w.run(3 * time.Minute)
+	w.want(w.gateways, gateway, Degraded)
+}
