@@ -105,6 +105,9 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 			return true
 		}
 		// Another site's voucher may hear only check-ins, and the fourth release sends none.
+		if !v.Seen.IsZero() { // a voucher of the fifth release has not allowed for the day between two
+			v.watchedFor(max(0, date.Sub(v.Seen)-CheckInEvery))
+		}
 		return v.Release != ""
 	})
 	return v

@@ -154,6 +154,9 @@ func TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen(t *testing.T) {
 	watch(b, day/2)
 	check("far", day/2, 0) // its next check-in is not due
 	check(roamer.Name, day/2, 0)
+	if v := duties.Judge(map[wire.Key][]Row{gateway: b.after(0)}, start.Add(day/2))[org.Key("far")]; v.Unseen != 0 {
+		t.Errorf("by the rows of the fifth release: %+v", v)
+	}
 	watch(b, 3*day)
 	check("far", 3*day, 2*day)
 	b.CutOff()
