@@ -57,9 +57,6 @@ func (n *Node) noteBudget(hub *peer) {
 
 // mayDial reports whether a hub's silence is a reason to try TCP. While UDP reaches a congested one, the others may be as full and unable to say so.
 func (n *Node) mayDial(hub *peer) bool {
-	if hub.deferredAt <= hub.heardByUDP {
-		hub.deferredAt = n.now
-	}
 	if n.keepsToUDP(hub) || n.now-n.limits.congestedAt < timing.Idle && n.now-hub.dialledAt < timing.Pass {
 		return false
 	}
@@ -68,10 +65,8 @@ func (n *Node) mayDial(hub *peer) bool {
 }
 
 // keepsToUDP reports whether p is a congested hub that datagrams reach. Under loss a connection would win every race, and its repeats obey no budget.
-// Congestion loses some datagrams, and a firewall all, so that ends if none comes for a while after a dial was called for.
 func (n *Node) keepsToUDP(p *peer) bool {
-	blocked := p.deferredAt > p.heardByUDP && n.now-p.deferredAt > timing.MaxTimeout
-	return !blocked && n.now-min(p.budgetAt, p.heardByUDP) < timing.Idle
+	return n.now-min(p.budgetAt, p.heardByUDP) < timing.Idle
 }
 
 func (n *Node) keepToBudgets() {

@@ -8,7 +8,6 @@ import (
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/network/packet"
-	"qmesh/internal/network/route"
 	"qmesh/internal/network/timing"
 	"qmesh/internal/proof/sim/simnet"
 )
@@ -65,46 +64,6 @@ func TestAConnectionCarriesNoCopiesOfAnOrderThatItStillHolds(t *testing.T) {
 		w.wait(timing.Queued)
 		if sent(2) != 1 {
 			t.Error("an order that the connection may have dropped was not repeated")
-		}
-	})
-}
-
-func TestACongestedHubIsDialledSoonAfterUDPIsBlocked(t *testing.T) {
-	eachSeed(t, []simnet.Uplink{public, easy}, []spec{{0, true}, {1, true}}, func(t *testing.T, w *world) {
-		hub, gateway := w.devices[0], w.devices[1]
-		w.link(gateway, hub)
-		w.wait(timing.Pass)
-		gateway.links.Budgets = map[wire.Key]int{hub.key: 128_000}
-		gateway.tellLinks()
-		gateway.deaf, gateway.dials = func(from route.Hop, _ packet.Packet) bool { return from.Stream == 0 }, 0
-		if w.wait(timing.MaxTimeout); gateway.dials > 0 {
-			t.Error("a few losses drew a dial")
-		}
-		if w.wait(timing.MaxTimeout); gateway.dials == 0 {
-			t.Error("it still keeps to UDP")
-		}
-	})
-}
-
-func TestALostConnectionToASourceIsReplacedAtOnce(t *testing.T) {
-	noUDP := easy
-	noUDP.NoUDP = true
-	eachSeed(t, []simnet.Uplink{public, noUDP}, []spec{{0, true}, {1, true}}, func(t *testing.T, w *world) {
-		hub, gateway := w.devices[0], w.devices[1]
-		w.link(gateway, hub)
-		w.wait(timing.Pass)
-		redials := func() bool {
-			conn := gateway.conns[len(gateway.conns)-1]
-			gateway.dials = 0
-			conn.Close()
-			program{gateway}.Closed(conn)
-			return gateway.dials > 0
-		}
-		if !redials() {
-			t.Fatal("it waits for checks to fail")
-		}
-		if w.wait(timing.Dial / 2); redials() {
-			t.Error("a hub that keeps hanging up is dialled without a pause")
 		}
 	})
 }

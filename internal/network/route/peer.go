@@ -25,8 +25,6 @@ type peer struct {
 	heardByUDP time.Duration
 	// budgetAt is when it was last known to have a budget, and dialledAt when it was last tried by TCP.
 	budgetAt, dialledAt time.Duration
-	// deferredAt is when a dial was first put off for its budget, since it was last heard by UDP.
-	deferredAt time.Duration
 	// took is how long path's last answer took.
 	took time.Duration
 	// confirmed is when the newest challenge that path answered was made. prior was the path until one made at priorAt.

@@ -112,15 +112,9 @@ func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 }
 
 // Disconnected says that a connection has ended, or with no Stream that a Dial has failed.
-// One that was the path to a source is replaced at once, since checks would first wait for UDP to fail again.
 func (n *Node) Disconnected(now time.Duration, hop Hop) {
 	n.begin(now)
-	p := n.owners[hop]
-	needed := p != nil && hop.Stream != 0 && p.path.Hop == hop && n.findDial(hop) != nil && slices.Contains(n.links.Sources, p.key)
 	n.forgetStream(hop)
-	if needed && n.now-p.dialledAt > timing.Dial && !n.view.IsBarred(p.key) {
-		n.dial(p, nil)
-	}
 }
 
 func (n *Node) hangUp(hop Hop) {
