@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/e2e/rig"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/builds"
@@ -108,7 +109,11 @@ func removeWhileTheSwitchWaits(t *testing.T, release builds.Release) {
 	l.Sign("admin5", lateDesk, "remove", stolen)
 	l.WaitStatus("the thief is cut off", patience, func(s api.Status) bool { return slices.Contains(s.Barred, stolen) }, "all", "!"+stolen)
 
-	for _, admin := range []string{"admin2", "admin3", "admin1"} {
+	approvers := []string{"admin2", "admin3", "admin1"}
+	if release.Format >= chain.ApprovalFormat { // the first votes for the decided removal, since the switch is not yet decided
+		approvers = append(approvers, "admin2")
+	}
+	for _, admin := range approvers {
 		l.Sign(admin, desk, "approve", id)
 	}
 	l.Wait("the log is switched", patience, func() bool { return strings.Contains(l.Run(desk, "log", "--json"), id) })

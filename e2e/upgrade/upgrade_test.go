@@ -21,11 +21,14 @@ import (
 
 var upgradeSeed = flag.Uint64("upgrade-seed", 1, "the `seed` of the order in which a running mesh is upgraded")
 
+// origins has a release for each earlier format.
+var origins = []builds.Release{{Commit: builds.Fourth.Commit, Format: 1}, {Commit: builds.Fourth.Commit, Format: 2}, builds.Fourth, builds.Fifth}
+
 func TestARunningMeshIsUpgradedInAnyOrder(t *testing.T) {
 	t.Parallel()
-	for format := uint64(1); format <= builds.Previous.Format; format++ {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
-			upgradeRunningMesh(t, builds.Release{Commit: builds.Previous.Commit, Format: format})
+	for _, release := range origins {
+		t.Run(fmt.Sprint("format ", release.Format), func(t *testing.T) {
+			upgradeRunningMesh(t, release)
 		})
 	}
 }
@@ -109,9 +112,8 @@ func removeWithout(l *labtest.Lab, off, thief string) {
 // A clinic may be upgraded while its uplink is down, with a removal that only it has heard of.
 func TestAnUpgradeOutOfTouchKeepsTheLeaseAndTheBars(t *testing.T) {
 	t.Parallel()
-	for format := uint64(1); format <= builds.Previous.Format; format++ {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
-			release := builds.Release{Commit: builds.Previous.Commit, Format: format}
+	for _, release := range origins {
+		t.Run(fmt.Sprint("format ", release.Format), func(t *testing.T) {
 			l := labtest.StartOn(t, release, `{seed: 5, lease: 48h, admins: 3, quorum: 2, sites: [{name: clinic, count: 4, devices: 4}]}`)
 			const desk, thief = "clinic1-1", "clinic1-3"
 			site := l.Select("clinic1", "!"+thief)

@@ -25,12 +25,9 @@ var (
 	Third  = Release{"f160537", 3}
 	Fourth = Release{"58bc3ff", 3}
 	Fifth  = Release{"724c1cf4", 4}
-	// Releases are those whose stored files the tests open.
+	// Releases are those whose stored files the tests open. The daemons of the last two also work beside this tree's.
 	Releases = []Release{First, Second, Third, Fourth, Fifth}
 )
-
-// Previous is the only release whose daemons work beside this tree's. Of the others, this tree reads what they stored.
-var Previous = Releases[len(Releases)-1]
 
 // Root returns the top of the repository.
 func Root() string {
