@@ -488,7 +488,10 @@ def fresh(run):
 def on_disk(run, device, key):
     """When device first had the removal of key on its disk: as an order, or as an entry."""
     logged = removal_position(run, key)
-    return min((e["at"] for e in run.by[device] if e["kind"] == "saved" and (e.get("peer") == key or e.get("position", 0) == logged)), default=NEVER)
+    announced = [e["at"] for e in run.by[device] if e["kind"] == "saved" and (e.get("peer") == key or e.get("position", 0) == logged)]
+    # A power cut can come between the sync and its announcement.
+    found = [e["at"] for e in run.by[device] if (e["kind"], e.get("peer"), e.get("text")) == ("barred", key, "found on disk")]
+    return min(announced + found, default=NEVER)
 
 
 def receipts(run):
