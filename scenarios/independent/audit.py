@@ -490,7 +490,7 @@ def on_disk(run, device, key):
     logged = removal_position(run, key)
     announced = [e["at"] for e in run.by[device] if e["kind"] == "saved" and (e.get("peer") == key or e.get("position", 0) == logged)]
     # A power cut can come between the sync and its announcement.
-    found = [e["at"] for e in run.by[device] if (e["kind"], e.get("peer"), e.get("text")) == ("barred", key, "found on disk")]
+    found = [e["at"] for e in run.by[device] if e["kind"] == "started" and e["sample"]["position"] >= logged]
     return min(announced + found, default=NEVER)
 
 
