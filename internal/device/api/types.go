@@ -74,6 +74,8 @@ type Status struct {
 
 	Listen netip.AddrPort `json:"listen"`
 	Links  []Link         `json:"links"`
+	// NearbyVouchers holds those that are heard on this device's LAN, linked or not.
+	NearbyVouchers []wire.Key `json:"nearby_vouchers,omitempty"`
 	// Pair is set on a running gateway that shares an address, and on its standby.
 	Pair *Pair `json:"pair,omitempty"`
 	// Unheard is for how many seconds the device has been cut off from the main part of the mesh, or 0 if it is in touch.

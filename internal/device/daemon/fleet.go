@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/fleet"
@@ -189,10 +190,11 @@ func (d *Daemon) reportAll(events []view.Event) {
 	})
 }
 
-// describeFleet adds each site's health to a voucher's status.
+// describeFleet adds the vouchers of this site to a status, and on a voucher each site's health.
 func (d *Daemon) describeFleet(s *api.Status, v *view.View) {
 	d.fleet.mu.Lock()
 	sites, cutOff := d.fleet.node.Sites(d.cfg.Clock.Now().Boot, v)
+	s.NearbyVouchers = lists.Filter(d.fleet.around.Nearby, v.IsVoucher)
 	d.fleet.mu.Unlock()
 	troubles := map[string][]string{}
 	for i := range s.Sites {

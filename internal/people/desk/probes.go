@@ -101,16 +101,17 @@ func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context)
 		return isMember && ok && !self.Shares(other)
 	}
 	var linked []wire.Key
-	here := []wire.Key{status.Key}
+	here := append([]wire.Key{status.Key}, status.NearbyVouchers...)
 	for _, link := range lists.Filter(status.Links, func(link api.Link) bool { return link.Voucher }) {
 		linked = append(linked, link.Key)
 		if strings.HasPrefix(link.Path, string(route.LAN)) {
 			here = append(here, link.Key)
 		}
 	}
-	far := lists.Filter(r.Authority().Vouchers, func(key wire.Key) bool { return elsewhere(key) && !l.Barred(key) })
+	apart := vouchersApartFrom(l, here)
+	far := lists.Filter(apart, elsewhere)
 	if len(far) == 0 { // one network may span several sites
-		far = vouchersApartFrom(l, here)
+		far = apart
 	}
 	if len(far) > 0 {
 		linked = lists.Among(linked, far)

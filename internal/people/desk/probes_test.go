@@ -82,16 +82,23 @@ func TestADeskIsCutOffThoughEverySiteSharesItsNetwork(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it passes while the bug shows. Only the site's own two vouchers answer, and the desk has a link to one.
-func TestKnownIssueADeskTakesItsSitesSecondVoucherForAnotherSite(t *testing.T) {
-	devices := chaintest.Clinics(3, 2)
-	for i := range devices {
-		devices[i].Networks = []string{"clinic-1"}
+// Only the site's own two vouchers answer, and the desk has a link to one.
+func TestADeskDoesNotTakeItsSitesSecondVoucherForAnotherSite(t *testing.T) {
+	oneNetwork := chaintest.Clinics(3, 2)
+	for i := range oneNetwork {
+		oneNetwork[i].Networks = []string{"clinic-1"}
 	}
-	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: devices})
-	links := []api.Link{{Key: org.Key("clinic-1-gateway"), Voucher: true, Path: "lan 192.168.1.2:41820"}}
-	d := &Desk{cfg: Config{Device: gateways{silent: []wire.Key{org.Key("clinic-3-gateway")}}}}
-	if alone, err := d.silence(api.Status{Key: org.Key("clinic-1-device-1"), Members: 6, Links: links}, org.Ledger())(t.Context()); alone || err != nil {
-		t.Errorf("the bug is gone: %t, %v", alone, err)
+	for name, devices := range map[string][]chaintest.Device{"one network": oneNetwork, "a network each": chaintest.Clinics(3, 2)} {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: devices})
+		status := api.Status{
+			Key: org.Key("clinic-1-device-1"), Members: 6, NearbyVouchers: []wire.Key{org.Key("clinic-1-gateway"), org.Key("clinic-2-gateway")},
+			Links: []api.Link{{Key: org.Key("clinic-1-gateway"), Voucher: true, Path: "lan 192.168.1.2:41820"}},
+		}
+		for cutOff, silent := range map[bool][]wire.Key{true: {org.Key("clinic-3-gateway")}, false: nil} {
+			d := &Desk{cfg: Config{Device: gateways{silent: silent}}}
+			if alone, err := d.silence(status, org.Ledger())(t.Context()); alone != cutOff || err != nil {
+				t.Errorf("with %s and %d silent, alone is %t: %v", name, len(silent), alone, err)
+			}
+		}
 	}
 }

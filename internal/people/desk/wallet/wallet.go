@@ -198,7 +198,7 @@ func Standing(l *chain.Ledger, key wire.Key, wasSuspended bool) string {
 	case told.Standing() != "":
 		return "But " + told.Standing() + "."
 	case wasSuspended:
-		return told.Device + " works again."
+		return told.Device + " works again. Any clinic that is cut off hears so when it is back."
 	}
 	return ""
 }
