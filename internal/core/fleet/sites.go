@@ -82,6 +82,8 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 		return Dark, "not answering", true
 	case n.late(best) && n.cutOff:
 		return Dark, "not heard from here", false
+	case n.late(best) && n.raised[s.network] && best.key != n.view.Self:
+		return Dark, "silent when this voucher last ran, and not heard since, so its leases may have ended", true
 	case !best.known:
 		return Degraded, "not heard yet", false
 	case n.late(best):

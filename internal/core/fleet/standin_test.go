@@ -90,3 +90,24 @@ func TestAVoucherThatRebootsStillMissesADeadStandby(t *testing.T) {
 	w.run(3 * time.Minute)
 	w.want(w.gateways, gateway, Degraded)
 }
+
+func TestASiteThatWasDarkIsShownAtOnceAfterALongStop(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4)
+	g, dark := w.gateways[0], w.gateways[3]
+	dark.off = true
+	w.run(2 * promise)
+	w.want(w.gateways, dark, Dark, "site-dark site3")
+	for _, g := range w.gateways[:3] {
+		w.reboot(g, time.Hour)
+	}
+	for range 6 {
+		w.run(10 * time.Second)
+		if sites, _ := g.Sites(w.now, w.viewOf(g)); sites["site3"].Health != Dark || !sites["site3"].Pressing || sites["site1"].Pressing {
+			t.Fatalf("it shows %+v", sites)
+		}
+	}
+	dark.off = false
+	w.run(time.Minute)
+	w.want(w.gateways[:3], dark, OK, "site-back site3")
+}
