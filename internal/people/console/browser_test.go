@@ -133,6 +133,12 @@ func TestThePageShowsThePresentOrSaysThatItDoesNot(t *testing.T) {
 			tab.Click("Removals")
 			tab.See("phone-24890", "cut off at 9,660")
 		},
+		"a removal behind a hundred others": func(_ *coop, tab *browser.Tab) {
+			tab.Click("Removals")
+			tab.See("phone-24010", "Older")
+			tab.Click("Older")
+			tab.See("phone-23900")
+		},
 		"a failed question": func(c *coop, tab *browser.Tab) {
 			c.gatewaysDown.Store(true)
 			tab.Click("Devices")

@@ -1,6 +1,6 @@
 // How far each recent removal has spread, by signed receipts.
 import { get } from "./data.js";
-import { bar, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
+import { bar, button, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
 import { historyPage } from "./lists.js";
 
 function leases(r) {
@@ -28,40 +28,45 @@ function progress(r) {
     ]);
 }
 
-const most = 100, pagesPerRefresh = 10;
+const removalsPage = 100, pagesPerRefresh = 10;
+// most is how many removals the reader has asked to see.
+let most = removalsPage;
 // read holds the removals in each page of the log, newest first, by the page's first position.
 const read = new Map();
 
 // logged returns the newest removals in the log, however far back. A long search goes on at the next refresh.
+// unread says why there may be others.
 async function logged(status) {
   const found = [];
   let budget = pagesPerRefresh;
-  for (let from = status.position - (status.position % historyPage); from >= 0 && found.length < most; from -= historyPage) {
+  for (let from = status.position - (status.position % historyPage); from >= 0 && found.length <= most; from -= historyPage) {
     const end = Math.min(from + historyPage - 1, status.position);
     if (read.get(from)?.end !== end) {
-      if (budget-- === 0) return { found, otherwise: "Looking for removals in older entries…" };
+      if (budget-- === 0) return { found, unread: "Looking for removals in older entries…" };
       const entries = ((await get("log", { from })) ?? []).filter((e) => e.position <= end);
       // A replacement may have the name of the device that it replaced, so these go by their keys.
       const removed = entries.toReversed().flatMap((e) => e.changes ?? []).flatMap((c) => c.removals ?? []).map((r) => [r.key, r.device]);
-      read.set(from, { end, removed: removed.slice(0, most), whole: entries[0]?.position === from });
+      read.set(from, { end, removed, whole: entries[0]?.position === from });
     }
     found.push(...read.get(from).removed);
-    if (!read.get(from).whole) return { found, otherwise: "This device holds only part of the history, and that has no removal. A voucher holds it all." };
+    if (!read.get(from).whole) return { found, unread: "This device holds only part of the history, so earlier removals are not listed. A voucher holds it all." };
   }
-  return { found, otherwise: "No device has been removed." };
+  return { found };
 }
 
 // Only one removal is followed at a time, because asking sets the vouchers gathering.
 export async function removals(status, chosen) {
-  const { found, otherwise } = await logged(status);
-  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...found])].slice(0, most);
+  const { found, unread } = await logged(status);
+  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...found])];
   const device = chosen || recent[0]?.[0];
-  if (!device) return nothing(otherwise);
+  if (!device) return nothing(unread ?? "No device has been removed.");
   return [
     await get("receipts", { device }).then(progress, (error) => nothing(error.message)),
     recent.length > 1 && [
       el("h2", "Recent removals"),
-      el("div.card.pills", recent.map(([id, name]) => link(`#removals/${id}`, pill(name, [id, name].includes(device) ? "good" : "")))),
+      el("div.card.pills", recent.slice(0, most).map(([id, name]) => link(`#removals/${id}`, pill(name, [id, name].includes(device) ? "good" : "")))),
+      recent.length > most && el("p", button("Older", false, () => (most += removalsPage))),
     ],
+    unread && el("p.muted", unread),
   ];
 }
