@@ -157,6 +157,10 @@ func (c *clinic) awaitHolding(b *box, holds bool) {
 	})
 }
 
+func (c *clinic) switchPort(b *box) string {
+	return map[*box]string{c.first: "port1", c.spare: "port2"}[b]
+}
+
 // unplug silences a box without taking its carrier, as a hung kernel or a bad port of a switch does.
 func unplug(b *box) (undo func()) {
 	b.Run("nft", `table inet dead { chain i { type filter hook prerouting priority -400; drop; }; chain o { type filter hook postrouting priority 0; drop; }; }

@@ -74,7 +74,7 @@ func TestOneLeadsWhereVRRPIsDroppedAndBothDoNoHarm(t *testing.T) {
 	c.Change("rules", "add", "west", "network:hq -> "+subnet+" any")
 	c.strays["reached the other clinic's scanner"] = rig.Counter(machine(t, west, "other", scannerAt), "input", "ip daddr "+scannerAt)
 	_, idle := c.ready()
-	port := map[*box]string{c.first: "port1", c.spare: "port2"}[idle]
+	port := c.switchPort(idle)
 	c.site.LAN.Run("ip", "link", "set", port, "nomaster")
 	c.awaitHolding(idle, true)
 	meanwhile := rig.StartTransfer(t, c.records.Host, c.unique+":104")

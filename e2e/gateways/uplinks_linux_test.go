@@ -25,7 +25,7 @@ func TestEachBoxHasItsOwnUplinkAndTheLeaderLosesOneCable(t *testing.T) {
 	x.goesOn("its uplink returns")
 
 	leader, other := c.ready()
-	c.site.LAN.Run("ip", "link", "set", map[*box]string{c.first: "port1", c.spare: "port2"}[leader], "nomaster")
+	c.site.LAN.Run("ip", "link", "set", c.switchPort(leader), "nomaster")
 	c.awaitHolding(other, true)
 	c.awaitHolding(leader, false)
 	x.goesOn("the leader loses its LAN")

@@ -158,6 +158,28 @@ func TestAStandbyThatWasBehindIsToldOfANewMembersConnection(t *testing.T) {
 	}
 }
 
+// The leader hangs between a connection's call and its answer. On waking it hears its successor before it has stepped aside.
+func TestALeaderThatHungTakesItsSuccessorsWordOnAConnection(t *testing.T) {
+	w := newWorld(t)
+	far, _ := w.far.view.Member(w.far.view.Self)
+	open := policy.Opening{Key: [12]byte(slices.Concat(far.Addr.AsSlice(), scanner.AsSlice(), []byte{0, 9, 0, 104}))}
+	unanswered := policy.Opening{Key: open.Key, Stage: 2}
+	w.first.filter.Gate.Resume([]policy.Opening{unanswered}, false, w.now, func() {})
+
+	w.first.cut, w.first.holds = true, false
+	for end := w.now + 5*time.Second; w.now < end; w.now += tickEvery {
+		w.contend(w.spare, w.first)
+	}
+	w.spare.filter.Gate.Resume([]policy.Opening{open}, false, w.now, func() {})
+	w.first.cut = false
+	w.run(5 * time.Minute)
+
+	w.leads(w.spare, 2)
+	if notes := w.first.filter.Gate.PartnerNotes(true, w.now); len(notes) != 1 || notes[0].Stage != open.Stage {
+		t.Errorf("it would take over with these connections: %+v", notes)
+	}
+}
+
 func TestANewLeaderIsPromptedOnceToResetWhatHasEnded(t *testing.T) {
 	w := newWorld(t)
 	w.drill()

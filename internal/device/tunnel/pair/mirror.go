@@ -18,7 +18,7 @@ const refreshNotesEvery = time.Hour
 // A mirror keeps the partner told of who opened each TCP connection, and of where each phone is.
 // Each offers one batch until a query names it. One that has just lost the lead may have news too.
 type mirror struct {
-	// follower marks the run of the partner that has been sent everything, at began.
+	// follower is the nonce under which the partner was sent everything, at began.
 	follower nonce
 	began    time.Duration
 	// position is where its log stood then. It drops the notes of members that it does not know yet.

@@ -26,7 +26,7 @@ const (
 // A Send passes a message to a daemon over the authenticated channel. It must not block.
 type Send = func(to wire.Key, m envelope.Message)
 
-// A nonce marks the queries of one run of a daemon. The channel may replay a reply, so each echoes that and its query's time.
+// A nonce marks the queries of one run of a daemon, until it yields the lead. The channel may replay a reply, so each echoes that and its query's time.
 type nonce [16]byte
 
 func newNonce() (n nonce) {

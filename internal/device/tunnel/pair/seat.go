@@ -65,7 +65,6 @@ type Config struct {
 // A Seat is this device's part in a pair. It is idle unless the log gives the device shared addresses.
 type Seat struct {
 	cfg     Config
-	nonce   nonce
 	changed chan struct{}
 	born    time.Duration
 	arming  *arming
@@ -77,6 +76,7 @@ type Seat struct {
 
 	mu sync.Mutex
 	members
+	nonce    nonce
 	standing standing
 	lan      lan
 	said     word
@@ -338,6 +338,7 @@ func (s *Seat) follow(carried bool) (effects []func()) {
 	}
 	s.cfg.Logger.Info("the subnets and phones have a new leader", "gateway", s.gateway.Name, "leader", leader.Name)
 	if !carries {
+		s.nonce = newNonce() // to be told everything afresh, since a gate that carries keeps its own notes
 		return []func(){s.cfg.Phones.ForgetPhones}
 	}
 	s.mirror.restart()
