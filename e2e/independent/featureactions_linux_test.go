@@ -11,9 +11,6 @@ import (
 )
 
 func newFeatureWorld(t *testing.T) *world {
-	if !*features {
-		t.Skip("needs -out and -features")
-	}
 	w := newWorld(t, 3)
 	w.uneven, w.lease = true, 10*time.Minute // so that no thief stops because its own lease has ended
 	return w

@@ -20,8 +20,6 @@ import (
 var (
 	out     = flag.String("out", "", "play the stories, and keep their records in this `folder`")
 	program = flag.String("qmesh", "", "the `program` to check, in place of one built from this tree")
-	// These stories are newer, and have not run often enough to be known as steady. scenarios/independent/run.sh plays them.
-	features = flag.Bool("features", false, "with -out, also play the stories of format 4's features")
 )
 
 const (
