@@ -37,6 +37,9 @@ func (r *Replica) TakeAttendance(now clock.Time, a seal.Attendance) error {
 		return chain.ErrNotAdmin
 	}
 	r.begin(now)
+	if a.Recovered {
+		r.noteForgot(a.Admin)
+	}
 	if before, again := e.attended[a.Admin]; again { // what it did not name then, it has cast since the restore
 		a.Voted = lists.Among(a.Voted, before)
 	}

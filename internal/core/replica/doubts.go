@@ -26,7 +26,7 @@ type doubts struct {
 // doubts goes by the admins who have attended, and those who have cast a new vote.
 func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
 	l := v.r.ledger
-	d := doubts{ledger: l, heard: v.heard(isNew), forgot: v.r.restoration.forgot}
+	d := doubts{ledger: l, heard: v.heard(isNew), forgot: v.forgot()}
 	voters := map[wire.Hash][]wire.Key{}
 	for admin, entries := range v.endorsement.attended {
 		for entry := range lists.Set(entries) {
@@ -59,7 +59,7 @@ func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
 	l, heard := v.r.ledger, map[wire.Key]bool{}
 	for _, n := range l.Nodes() {
 		for _, vote := range lists.Filter(n.Votes, isNew) {
-			heard[vote.Admin] = true
+			heard[vote.Admin] = heard[vote.Admin] || !vote.Recovered()
 		}
 	}
 	for _, w := range l.Withdrawals() {
@@ -70,10 +70,23 @@ func (v *vouching) heard(isNew func(chain.Vote) bool) map[wire.Key]bool {
 	for admin := range v.endorsement.attended {
 		heard[admin] = true
 	}
-	for _, admin := range v.r.restoration.forgot {
+	for _, admin := range v.forgot() {
 		delete(heard, admin)
 	}
 	return heard
+}
+
+// forgot returns the admins who have said that their records may be old, at a restored voucher or in a new vote.
+func (v *vouching) forgot() []wire.Key {
+	admins := slices.Clone(v.r.restoration.forgot)
+	for _, n := range v.r.ledger.Nodes() {
+		for _, vote := range n.Votes {
+			if vote.Recovered() && v.fresh(vote) && !slices.Contains(admins, vote.Admin) {
+				admins = append(admins, vote.Admin)
+			}
+		}
+	}
+	return admins
 }
 
 // unheard counts the admins in office after an entry who have not been heard.

@@ -9,6 +9,8 @@ type Attendance struct {
 	Sig   wire.Sig `cbor:"2,keyasint"`
 	// Voted names the entries. A vote that was taken back is never sent again, but may have counted before.
 	Voted []wire.Hash `cbor:"3,keyasint,omitempty"`
+	// Recovered takes the word back: the admin has come, but its record may be as old as the voucher's disk. It needs no signature.
+	Recovered bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (a Attendance) message(scope wire.Scope, challenge wire.Hash) []byte {

@@ -2,7 +2,9 @@ package signer_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -172,5 +174,19 @@ func TestNoVoteBlocksAReseatThatCannotBeDenied(t *testing.T) {
 	reseat := w.mesh.Nodes()[0]
 	if w.offer(chain.Proposal{Term: 2, Lists: []chain.Entry{reseat.Entry}, Omit: reseat.IDs, Changes: []roster.Change{w.add("z")}}, 9, 8) {
 		t.Fatal("voted above the reseat's slot")
+	}
+}
+
+func TestARecoveredRecordMarksItsVotesUntilOneIsAccepted(t *testing.T) {
+	for format, want := range map[uint64][]bool{4: {false, false}, 5: {true, false}} {
+		w := newWorldIn(t, format, 3, 2)
+		w.begin(1, w.mesh).Record.MarkRecovered()
+		for i, marked := range want {
+			w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Lease: time.Duration(i+1) * time.Hour}), 2)
+			head := w.mesh.Head()
+			if got := slices.ContainsFunc(head.Votes, func(v chain.Vote) bool { return v.Recovered() }); got != marked || head.Header.Position != uint64(i+1) {
+				t.Errorf("in format %d, entry %d has a marked vote: %t", format, head.Header.Position, got)
+			}
+		}
 	}
 }

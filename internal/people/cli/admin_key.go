@@ -90,7 +90,7 @@ every device at which you signed lately has been in touch.`,
 			if err := a.vouchForVotes(ctx, svc, "Has every vote made with this key reached this device?"); err != nil {
 				return err
 			}
-			s := &sitting{app: a, svc: svc, key: key}
+			s, current := &sitting{app: a, svc: svc, key: key}, levelWithVouchers(ctx, svc)
 			if err := s.load(ctx); err != nil {
 				return err
 			}
@@ -104,6 +104,9 @@ every device at which you signed lately has been in touch.`,
 				a.printf("Took back %s from the mesh.", count(session.Adopted, "vote"))
 				if lost || key.Copied() || session.Adopted > 0 {
 					s.forfeitUses(session)
+				}
+				if !current {
+					record.MarkRecovered()
 				}
 				return nil
 			})

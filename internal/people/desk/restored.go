@@ -94,7 +94,31 @@ func Recover(dir string) error {
 	if err != nil {
 		return err
 	}
+	if err := store.WriteFile(d.file(recoveredFile), nil); err != nil {
+		return err
+	}
 	return d.stampAfresh(v)
+}
+
+// recoveredFile exists from a Recover until the record shows it, which only a browser can change.
+const recoveredFile = "desk-recovered"
+
+// recovered has the browser mark its record at a tap, if that is still due.
+func (d pairingDir) recovered(tap *wallet.Tap) *wallet.Tap {
+	if _, err := os.Stat(d.file(recoveredFile)); tap != nil && !errors.Is(err, fs.ErrNotExist) {
+		tap = new(*tap)
+		tap.Recovered = true
+	}
+	return tap
+}
+
+// noteMarked follows a deposit that the vault has taken.
+func (d pairingDir) noteMarked(admin wire.Key, bundle []byte) {
+	b, _ := chain.DecodeBundle(bundle) // dismissals come with none
+	marked := func(v chain.Vote) bool { return v.Admin == admin && v.Recovered() }
+	if slices.ContainsFunc(b.Records, func(r chain.Record) bool { return slices.ContainsFunc(r.Votes, marked) }) {
+		_ = os.Remove(d.file(recoveredFile)) // if it stays, the record is only marked again
+	}
 }
 
 // replaceVault keeps the old one aside. If the spare is empty or old, the browser that signed last has the record.

@@ -199,3 +199,20 @@ func TestADeskPassesOnNoVoteThatWouldConvictItsAdmin(t *testing.T) {
 		t.Fatalf("a second vote in one slot gave %v", err)
 	}
 }
+
+func TestARecoveredDeskMarksItsVotes(t *testing.T) {
+	r := enrolled(t)
+	r.restore(string(r.pairingDir))
+	r.must(Recover(string(r.pairingDir)))
+	r.ledger = r.org.Ledger()
+	waiting := chaintest.Child(r.org.Head, r.org.Change(roster.Change{Suffix: "one.internal"}))
+	_, err := r.ledger.Add(chain.Bundle{Records: []chain.Record{r.org.Vote(waiting.Entry, r.org.Admins[0])}})
+	r.must(err)
+	marked := func(v chain.Vote) bool { return v.Admin == r.key && v.Recovered() }
+	if status, _ := r.approve(false); status != http.StatusOK || !slices.ContainsFunc(r.ledger.Node(waiting.Hash).Votes, marked) {
+		t.Errorf("it has cast no marked vote: %d", status)
+	}
+	if r.pairingDir.recovered(&wallet.Tap{}).Recovered {
+		t.Error("it would mark the record again for ever")
+	}
+}

@@ -98,8 +98,10 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 		s.Warnings = append(s.Warnings, restoredWarning(behind))
 		s.Owed = nil
 	}
+	s.Owed = d.pairingDir.recovered(s.Owed)
 	for i := range s.Cards {
 		c := &s.Cards[i]
+		c.Approve, c.Reject = d.pairingDir.recovered(c.Approve), d.pairingDir.recovered(c.Reject)
 		if d.annotate(c, l, s.Alone != ""); behind != nil {
 			c.Approve, c.Reject = withoutVotes(c.Approve), withoutVotes(c.Reject)
 		}

@@ -138,6 +138,7 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	} else if err != nil {
 		return d.unrecorded(ctx, in.Bundle, err)
 	}
+	d.pairingDir.noteMarked(admin, in.Bundle)
 	if err := d.deliver(ctx, in); refused(err) {
 		return fmt.Errorf("%w (%w)", errRefused, err)
 	} else if err != nil {

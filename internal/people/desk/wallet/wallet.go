@@ -73,6 +73,8 @@ type Tap struct {
 	Dismiss []wire.Hash `json:"dismiss,omitempty"`
 	// MayBeOld is the desk's word that its record is a copy, from which no vote may be cast.
 	MayBeOld bool `json:"may_be_old,omitempty"`
+	// Recovered is its word that a copy has been taken for the original.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 // unattended reports whether the page made the tap by itself.
@@ -247,6 +249,9 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 	spared, err := decide(s, taps)
 	if err != nil {
 		return Signed{}, err
+	}
+	if slices.ContainsFunc(taps, func(t Tap) bool { return t.Recovered }) {
+		s.Record.MarkRecovered()
 	}
 	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
 	unattended := slices.ContainsFunc(taps, Tap.unattended)
