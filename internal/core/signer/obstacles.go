@@ -69,7 +69,7 @@ func (b *board) explainDecided(item *Item, best *chain.Node) {
 		standing = "It finishes a change of admins that a quorum has approved"
 	}
 	if len(obstacles) == 0 {
-		item.say("%s, and needs only votes for its place in the log. Any admin's next command or agent casts one.", standing)
+		b.explainVoters(item, standing)
 		return
 	}
 	item.say("%s.", standing)

@@ -33,6 +33,40 @@ func TestAnOutvotedBackerKeepsASavedChangeInItsPlace(t *testing.T) {
 	if !slices.ContainsFunc(w.begin(1, w.mesh).Survey().Waiting, shown) {
 		t.Error("the backer is not shown the change")
 	}
+	if notes := strings.Join(w.item(second).Notes, " "); !strings.Contains(notes, "admin1 cannot vote without running 'qmesh reject "+first) || strings.Contains(notes, "Any admin") {
+		t.Errorf("the others are told: %s", notes)
+	}
+	w.sync(dark)
+	w.expect("first", "-second")
+}
+
+func TestBackersPassAChangeWhoseFifthVoteNamesAWithdrawal(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	first := w.propose(1, w.mesh, w.add("first"))
+	w.approve(w.mesh, first, 2, 3, 4)
+	w.reject(first, 2)
+	w.approve(w.mesh, first, 5)
+	w.approve(w.mesh, "", 1, 3, 4, 5)
+	w.reject(first, 6, 7, 8, 9)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("second")), 2, 3, 4, 5)
+	w.expect("second", "-first")
+}
+
+func TestBackersWaitIfTheFifthVoterHadNotHeardTheWithdrawal(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	first := w.propose(1, w.mesh, w.add("first"))
+	site := w.mesh.Clone()
+	w.approve(w.mesh, first, 2, 3, 4)
+	dark := w.mesh.Clone()
+	w.approve(site, first, 5)
+	pull(dark, site)
+	w.reject(first, 2, 6, 7, 8, 9)
+	w.sync(site)
+	second := w.propose(2, w.mesh, w.add("second"))
+	w.approve(w.mesh, second, 6, 7, 8)
+	if err := w.tryApprove(1, w.mesh, second); !errors.Is(err, signer.ErrMayBeSaved) {
+		t.Fatalf("the backer was told %v", err)
+	}
 	w.sync(dark)
 	w.expect("first", "-second")
 }

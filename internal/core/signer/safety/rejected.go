@@ -101,17 +101,39 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	return s.Disowned(id) && (c.OnlyRemoves() || s.approved[id] == nil)
 }
 
-// StandsBy reports whether the admin still backs a change in an entry that its vote may be saving out of sight.
-// A rejecter's vote may be there too, unless its word shows that it had cast none so late.
-func (s *Signer) StandsBy(c *roster.Change, id wire.Hash, in *chain.Header) bool {
-	if c.OnlyRemoves() || c.IsCancellation() || !slices.Contains(s.Backers(c, id), s.Self) {
-		return false
+// StandingBy returns the admins who still back a change in an entry that their votes may be saving out of sight.
+func (v *View) StandingBy(c *roster.Change, id wire.Hash, in *chain.Header) []wire.Key {
+	if c.OnlyRemoves() || c.IsCancellation() {
+		return nil
 	}
-	unsigned := lists.Filter(s.Ledger.WithdrawalsFor(wire.Key(id)), func(w chain.Withdrawal) bool {
-		return !w.Renews && Above(in.Slot, w.Through) && !slices.Contains(s.Signers(id), w.Admin)
-	})
-	a := s.Head.Roster.Authority()
-	return in.Admins != s.Head.AdminsEntry() || len(a.Admins)-len(unsigned) >= a.K
+	if in.Admins == v.Head.AdminsEntry() && v.mostVotes(id, in) < v.Head.Roster.Authority().K {
+		return nil
+	}
+	return v.Backers(c, id)
+}
+
+// mostVotes bounds the votes that can count together on an entry, by the words against one of its changes. It leaves out each rejecter
+// whose word shows that it had cast no vote so late. Of any other, and a voter whose first vote names that word, only one counts (W1).
+func (v *View) mostVotes(id wire.Hash, in *chain.Header) int {
+	var votes []chain.Vote
+	if n := v.Ledger.Node(in.Hash()); n != nil {
+		votes = n.Votes
+	}
+	most, paired := len(v.Head.Roster.Authority().Admins), map[wire.Key]bool{}
+	for _, w := range v.Ledger.WithdrawalsFor(wire.Key(id)) {
+		hearer := slices.IndexFunc(votes, func(vote chain.Vote) bool {
+			return !paired[vote.Admin] && vote.Heard.Of(vote.Admin) == 0 && vote.Heard.Of(w.Admin) >= w.Serial
+		})
+		switch {
+		case w.Renews || paired[w.Admin]:
+		case Above(in.Slot, w.Through) && !slices.Contains(v.Signers(id), w.Admin):
+			most--
+		case hearer >= 0:
+			paired[w.Admin], paired[votes[hearer].Admin] = true, true
+			most--
+		}
+	}
+	return most
 }
 
 // checkAbandoned refuses to leave out, with no denials, a change that the admin has voted for and may not give up (A4).
@@ -119,7 +141,7 @@ func (s *Signer) checkAbandoned(c *roster.Change, id wire.Hash, in *chain.Header
 	if !s.Abandons(c, id) {
 		return Undroppable(c)
 	}
-	if !s.StandsBy(c, id, in) {
+	if !slices.Contains(s.StandingBy(c, id, in), s.Self) {
 		return nil
 	}
 	refusal, spoken := &StillBacked{ID: id.Short()}, slices.Concat(s.Signers(id), s.Rejecters(c, id))
