@@ -3,6 +3,8 @@
 - **Found by** an independent tester (a model) of restores.
 - **How it showed.** One of two vouchers was stolen, removed and reseated away. The other was restored from before the theft. The stolen one answered its poll, and was served.
 - **Cause.** One witness of every quorum holds each lost seal, but a reseat is sealed by the new vouchers alone.
-- **Fix.** No one device proves a restore. One of two vouchers asks every device, and goes on once a second that kept its disk has answered, and none with anything newer. The admins can prove it instead. A second device that has been off since before the reseat would still agree with the thief. To wait for all devices would need the admins at nearly every restore.
-- **Cost.** Half a second for each 256 devices. A mesh of two vouchers and only phones needs a quorum of admins after a restore.
-- **Test.** `TestOneOfTwoVouchersDoesNotProveTheOtherAlone` in `replica`.
+- **Fix.** One voucher never proves a restore, so one of two waits for the admins, as a sole one does.
+- **A failed attempt.** At first a second device's word was enough. One that had been off since before the removal agreed with the thief. Even all the devices of the backup's time may be as stale.
+- **What is left.** With more vouchers, enough of the others still prove it, though each may be stolen or stale. They answer just as they would had nothing been removed, and would lease a voucher that had only been off. Only the admins' word at every restore could tell.
+- **Cost.** A mesh of two vouchers needs a quorum of admins after either is restored or rebuilt. Its leases run down meanwhile.
+- **Test.** `TestOneOfTwoVouchersDoesNotProveTheOtherAlone` and `TestAStolenVoucherAndAStaleLaptopDoNotProveARestoredOne` in `replica`.

@@ -153,7 +153,7 @@ func (v *vouching) unprovenWarnings() []string {
 	l := v.r.ledger
 	warnings := []string{"this is the only voucher that its restored disk knows of, so it seals nothing and grants no lease until " + sign}
 	if set := l.Head().Vouchers(); len(set.Keys) == 2 {
-		warnings[0] = "this voucher waits to hear from the other and from one more device, and restored ones do not count; if too few have kept their disks, it waits until " + sign
+		warnings[0] = "the only other voucher that this restored disk knows of may have been removed since, so it seals nothing and grants no lease until " + sign
 	} else if len(set.Keys) > 2 {
 		warnings[0] = fmt.Sprintf("this voucher waits to hear from %d of the others, and restored ones do not count; if too few have kept their disks, it waits until %s",
 			seal.Witnesses(len(set.Keys), set.Q, true), sign)

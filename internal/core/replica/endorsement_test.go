@@ -286,7 +286,27 @@ func TestOneOfTwoVouchersDoesNotProveTheOtherAlone(t *testing.T) {
 		t.Fatal("it has a lease on the word of a voucher that may have been stolen and replaced")
 	}
 	m.isolate(g, gateways[1], kept)
-	m.await("a device that kept its disk has agreed", 10*time.Second, g.leased)
+	g.awaitsTheAdmins()
+}
+
+// forgetsATheft restores a voucher from before a removal. Only a device that is then off knows of that, and it meets the thief and a stale device.
+func (d *device) forgetsATheft(stolen, knows, stale *device) {
+	m, backup := d.m, d.disk.Backup()
+	m.isolate(d, knows)
+	d.take(m.order(stolen.name))
+	m.await("the laptop bars it", time.Minute, func() bool { return knows.view.IsBarred(stolen.key) })
+	knows.crash()
+	d.restore(backup)
+	m.isolate(d, stolen, stale)
+	m.link(d, stolen, stale)
+}
+
+func TestAStolenVoucherAndAStaleLaptopDoNotProveARestoredOne(t *testing.T) {
+	m := newMesh(t, 2, 2)
+	gateways, laptops := m.clinics(2, 2)
+	if gateways[0].forgetsATheft(gateways[1], laptops[0], laptops[1]); m.run(time.Minute, gateways[0].leased) {
+		t.Error("it serves the thief")
+	}
 }
 
 func TestRestoredVouchersThatStartLateFollowTheNextChange(t *testing.T) {

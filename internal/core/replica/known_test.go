@@ -27,18 +27,11 @@ func TestKnownIssueALossIsUnseenIfTheVoteRecordsAreAsOld(t *testing.T) {
 }
 
 // This is expected to fail too. The others answer just as they would if the laptop that is off knew of no removal.
-func TestKnownIssueAStolenVoucherAndAStaleDeviceProveARestoredOne(t *testing.T) {
-	m := newMesh(t, 2, 2)
-	gateways, laptops := m.clinics(2, 2)
-	g, stolen, knows, stale := gateways[0], gateways[1], laptops[0], laptops[1]
-	backup := g.disk.Backup()
-	m.isolate(g, knows)
-	g.take(m.order(stolen.name))
-	m.await("the laptop bars it", time.Minute, func() bool { return knows.view.IsBarred(stolen.key) })
-	knows.crash()
-	g.restore(backup)
-	m.isolate(g, stolen, stale)
-	if m.link(g, stolen, stale); !m.run(time.Minute, g.leased) || g.view.IsBarred(stolen.key) {
+func TestKnownIssueAStolenVoucherAndAStaleOneProveARestoredOne(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	gateways, laptops := m.clinics(3, 2)
+	g, stolen := gateways[0], gateways[1]
+	if g.forgetsATheft(stolen, laptops[0], gateways[2]); !m.run(time.Minute, g.leased) || g.view.IsBarred(stolen.key) {
 		t.Error("the bug is gone: it does not serve the thief")
 	}
 }

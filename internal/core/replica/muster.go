@@ -33,9 +33,8 @@ func (v *vouching) mustered() (witnesses int, ok bool) {
 	e, set, heard := &v.endorsement, v.r.ledger.Head().Vouchers(), len(v.witnesses())
 	unwitnessed := heard == 0 && len(set.Keys)-len(v.keeper.Recovering(v.r.now.Boot)) < set.Q
 	signedElsewhere := unwitnessed && len(v.signedSince(v.restoredAt())) > 0
-	partnered := len(set.Keys) == 2 && heard > 0
 	tied := v.tied()
-	m := v.keeper.Muster(signedElsewhere || partnered || tied)
+	m := v.keeper.Muster(signedElsewhere || tied)
 	if m.Ahead {
 		return 1, e.given
 	}
@@ -47,7 +46,7 @@ func (v *vouching) mustered() (witnesses int, ok bool) {
 		e.given, e.alone, e.parent = true, true, entries[0].Header.Position-1
 		return 0, true
 	}
-	return 1, e.given || partnered && m.Kept > 1
+	return 1, e.given
 }
 
 // datedBy returns the entries that endorse the log by the devices' clocks.

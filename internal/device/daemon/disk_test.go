@@ -155,7 +155,7 @@ func TestADatabaseThatLacksSomethingIsNoticed(t *testing.T) {
 
 func TestARestoredDeviceHasNoTunnelsAndIsStampedOnce(t *testing.T) {
 	t.Parallel()
-	m := clinics(t)
+	m := &testMesh{TB: t, org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 9, Devices: chaintest.Clinics(3, 4)})}
 	original, dir := m.install("clinic-1-gateway"), filepath.Join(t.TempDir(), "restored")
 	m.must(m.stop(m.start(original)))
 	_ = os.Remove(filepath.Join(original, "api.sock")) // which cannot be copied, if it is left
@@ -177,7 +177,7 @@ func TestARestoredDeviceHasNoTunnelsAndIsStampedOnce(t *testing.T) {
 		t.Errorf("status does not say that it has no tunnels: %v", err)
 	}
 	m.up("clinic-2-gateway", d)
-	m.up("clinic-1-device-1", d) // one other device alone proves nothing
+	m.up("clinic-3-gateway", d) // one other voucher alone proves nothing
 	m.await("it reopens", func() bool { return d.View().Leased(d.cfg.Clock.Now()) && !d.warns("restored") })
 	if m.must(m.stop(d)); m.start(dir).warns("restored") {
 		t.Error("it is held back again after a restart")
