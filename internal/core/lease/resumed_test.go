@@ -129,3 +129,19 @@ func TestKnownIssueACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery(t *test
 		t.Errorf("the issue is gone: the date is ahead by %v", ahead)
 	}
 }
+
+// The power cut is shorter than the way back, so the resumed clock fits the grant.
+func TestACarriedLeaseVouchesForNoClockThatFitsItsJourney(t *testing.T) {
+	t.Parallel()
+	for _, unset := range []bool{true, false} {
+		w := newWorld(t, 7, 3, long)
+		g := w.gateway(1)
+		move(1, g)
+		g.machine.Battery, g.machine.Unset, g.skew = false, unset, -50*time.Minute
+		g.boot()
+		g.deliver(t, w.errandFor(t, g, w.laptop(2)))
+		if ahead, _ := g.ahead(); ahead < 0 {
+			t.Errorf("an access ends %v late (the clock is unset: %t)", -ahead, unset)
+		}
+	}
+}
