@@ -11,13 +11,20 @@ import (
 	"time"
 )
 
+// A file is unreadable once readTries reads have failed, readPause apart.
+const readTries, readPause = 4, 50 * time.Millisecond
+
 // ReadFile returns nil for a file that is absent. After an error the file may still hold something, so the caller must not write over it.
 func ReadFile(name string) (data []byte, err error) {
-	err = whenFree(func() (err error) { data, err = os.ReadFile(name); return err })
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+	for try := 1; ; try++ {
+		err = whenFree(func() (err error) { data, err = os.ReadFile(name); return err })
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		} else if err == nil || errors.Is(err, fs.ErrPermission) || try == readTries {
+			return data, err
+		}
+		time.Sleep(readPause)
 	}
-	return data, err
 }
 
 // lastSave is how long a Saver's Close waits for the disk.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -54,4 +55,17 @@ func TestAnUnreadableFileIsNotAnAbsentOne(t *testing.T) {
 	if _, err := ReadFile(dir); err == nil {
 		t.Error("a directory reads as a file")
 	}
+}
+
+func TestOneFailedReadLosesNoFile(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "file")
+	synctest.Test(t, func(t *testing.T) {
+		if err := os.Mkdir(name, 0o700); err != nil { // which cannot be read
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Millisecond, func() { _ = errors.Join(os.Remove(name), WriteFile(name, []byte("kept"))) })
+		if data, err := ReadFile(name); string(data) != "kept" {
+			t.Errorf("read %q: %v", data, err)
+		}
+	})
 }

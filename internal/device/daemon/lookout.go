@@ -46,7 +46,7 @@ func (d *Daemon) newLookout() *lookout {
 	l := &lookout{d: d, checkIns: make(chan *message, fleetBacklog), acknowledged: make(chan wire.Key, 1), saves: make(chan chan struct{})}
 	l.moved = make(chan struct{}, 1)
 	store.RemoveLeftovers(l.file())
-	saved, _ := os.ReadFile(l.file()) // without it, silences count from now
+	saved, _ := store.ReadFile(l.file()) // without it, silences count from now
 	if l.book = sightings.Open(saved, d.cfg.Clock.Now().Boot); d.View().Restored {
 		l.book.Restored()
 	}
@@ -140,6 +140,9 @@ func (l *lookout) save(encode func() []byte) {
 	if err := store.WriteFile(l.file(), data); err != nil {
 		l.d.cfg.Logger.Debug("cannot remember when devices were last seen", "cause", err)
 		_ = os.Remove(l.file()) // which a full disk allows. A device whose disk does not starts as a restored one
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.book.Unsaved()
 	}
 }
 

@@ -95,8 +95,11 @@ func (b *Book) Restored() {
 	}
 }
 
-// Due reports whether the saved book would call a device unseen that this one does not.
+// Due reports whether the saved book is missing, or would call a device unseen that this one does not.
 func (b *Book) Due() bool { return b.due }
+
+// Unsaved notes that the disk did not take the book.
+func (b *Book) Unsaved() { b.due = true }
 
 // Checkpoint is Encode for a gateway that goes on looking.
 func (b *Book) Checkpoint() []byte {

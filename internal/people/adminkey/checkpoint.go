@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -19,23 +20,27 @@ func (k *Key) checkpointPath(log wire.Hash) string { return RecordPath(k.path) +
 func (k *Key) KeepCheckpoint(log wire.Hash, position uint64, export func() []byte) error {
 	return store.Patiently(func() error {
 		path := k.checkpointPath(log)
-		if position <= positionIn(path) {
-			return nil
+		if held, err := positionIn(path); err != nil || position <= held {
+			return err
 		}
 		defer store.ShareOwner(k.path, path)
 		return store.WriteFile(path, append(fmt.Appendln(nil, position), export()...))
 	})
 }
 
-// positionIn returns 0 for a file that is of no use.
-func positionIn(path string) (position uint64) {
+// positionIn returns 0 for a file that is absent or damaged. One that cannot be read may be the only copy of a newer log.
+func positionIn(path string) (position uint64, _ error) {
 	f, err := os.Open(path)
-	if err != nil {
-		return 0
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
 	defer f.Close()
-	_, _ = fmt.Fscanln(f, &position)
-	return position
+	const longestLine = 21
+	start, err := io.ReadAll(io.LimitReader(f, longestLine))
+	_, _ = fmt.Fscanln(bytes.NewReader(start), &position)
+	return position, err
 }
 
 // Checkpoint returns the export that KeepCheckpoint stored, or nil.

@@ -59,7 +59,7 @@ func checkNotNewer(ctx context.Context, svc api.Service, name string, history bo
 		return nil //nolint:nilerr // there is no export to lose
 	}
 	status, err := svc.Status(ctx)
-	if err != nil || !history && !status.Restored || !startsLike(name, isBundle) {
+	if err != nil || !history && !status.Restored {
 		return err
 	}
 	data, err := os.ReadFile(name)

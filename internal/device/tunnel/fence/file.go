@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -63,8 +62,8 @@ func holdsDevice(dir string) bool {
 // Read returns all that the file holds. It is empty if there is no file, or dir is "".
 func Read(dir string) (State, error) {
 	name := filepath.Join(dir, fenceFile)
-	data, err := os.ReadFile(name)
-	if dir == "" || errors.Is(err, fs.ErrNotExist) {
+	data, err := store.ReadFile(name)
+	if dir == "" || data == nil && err == nil {
 		return State{Version: fenceVersion}, nil
 	}
 	var saved State
@@ -91,7 +90,7 @@ func lineSum(data []byte) []byte { return fmt.Appendf(nil, "%08x", crc32.Checksu
 
 // loadSpare returns the zero value if the spare is unused or torn.
 func loadSpare(dir string) State {
-	text, _ := os.ReadFile(filepath.Join(dir, spareFile)) // there may be none
+	text, _ := store.ReadFile(filepath.Join(dir, spareFile)) // there may be none
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	sum, data, _ := bytes.Cut(line, []byte(" "))
 	if spare, err := decode(data); err == nil && bytes.Equal(sum, lineSum(data)) {
@@ -126,7 +125,7 @@ func (s State) save(dir string) error {
 
 // overwrite replaces the start of a file in place, unless it is there already.
 func overwrite(name string, data []byte) error {
-	if held, err := os.ReadFile(name); err != nil || bytes.HasPrefix(held, data) {
+	if held, err := store.ReadFile(name); err != nil || bytes.HasPrefix(held, data) {
 		return err
 	}
 	f, err := os.OpenFile(name, os.O_WRONLY, 0)

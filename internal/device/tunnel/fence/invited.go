@@ -2,10 +2,7 @@ package fence
 
 import (
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -42,8 +39,8 @@ func SaveInvited(dir string, ranges []netip.Prefix) error {
 
 // loadInvited finds no ranges in a file that is missing or damaged.
 func loadInvited(dir string) (ranges []netip.Prefix, _ error) {
-	data, err := os.ReadFile(filepath.Join(dir, invitedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	data, err := store.ReadFile(filepath.Join(dir, invitedFile))
+	if err != nil {
 		return nil, err
 	}
 	unusable := func(r netip.Prefix) bool { return !r.Addr().Is4() }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,9 +61,9 @@ type Config struct {
 // Open has the gate take up the connections of the last run, and saves new ones until ctx ends. flush waits for that end, and then briefly for the disk.
 func Open(ctx context.Context, cfg Config) (flush func()) {
 	file, changed, done := openings{name: filepath.Join(cfg.Dir, openingsFile)}, make(chan struct{}, 1), make(chan struct{})
-	data, err := os.ReadFile(file.name)
+	data, err := store.ReadFile(file.name)
 	records, intact := decodeOpenings(data)
-	if file.room = max(spareOpenings-len(records), 0); !intact || err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if file.room = max(spareOpenings-len(records), 0); !intact || err != nil {
 		file.room = -1
 	}
 	dates := newCalendar(cfg.Clock.Machine())

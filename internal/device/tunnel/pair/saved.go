@@ -3,9 +3,6 @@ package pair
 import (
 	"crypto/ecdh"
 	"encoding/json"
-	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"qmesh/internal/base/store"
@@ -29,6 +26,8 @@ type place struct {
 	where whereabouts
 	// landmarks were heard at home. The map is immutable.
 	landmarks Landmarks
+	// unread means that the files may say otherwise, and so must not be written over.
+	unread bool
 }
 
 // SaveHome records an operator's word that the machine with a state directory is on its pair's LAN. A daemon reads that when it starts.
@@ -43,15 +42,18 @@ func loadPlace(dir string) (p place) {
 	if dir == "" {
 		return p
 	}
-	data, err := os.ReadFile(filepath.Join(dir, whereaboutsFile))
+	data, err := store.ReadFile(filepath.Join(dir, whereaboutsFile))
 	p.where = whereabouts(data)
-	if err == nil {
-		data, err = os.ReadFile(filepath.Join(dir, landmarksFile))
+	if data != nil && err == nil {
+		data, err = store.ReadFile(filepath.Join(dir, landmarksFile))
 	}
-	if err == nil {
+	if err != nil {
+		return place{where: away, unread: true}
+	}
+	if data != nil {
 		err = json.Unmarshal(data, &p.landmarks)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return place{where: away}
 	}
 	return p
@@ -59,6 +61,9 @@ func loadPlace(dir string) (p place) {
 
 // save puts the verdict first, since a machine that is away has forgotten its landmarks.
 func (p place) save(dir string) error {
+	if p.unread {
+		return nil
+	}
 	if err := store.WriteFile(filepath.Join(dir, whereaboutsFile), []byte(p.where)); err != nil {
 		return err
 	}
