@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ type Ticket struct {
 // A Petition holds the nonces of a site that has no uplink. A connected device
 // asks for grants on their Merkle root, as if that were its own nonce.
 type Petition []Ticket
+
+// rivals reports whether two petitions are from one petitioner.
+func (p Petition) rivals(o Petition) bool { return p[0].Device == o[0].Device }
 
 func (p Petition) merkle() (Nonce, []Path, error) {
 	if len(p) == 0 || len(p) > roster.MaxMembers {
@@ -49,11 +53,9 @@ type courier struct {
 	// errand is the one in hand, as a relay keeps one request of this device's on file. The others wait their turn.
 	errand  *errand
 	waiting []*errand
-	done    []*errand // at most one for each petitioner
-	parcels map[wire.Key]*parcel
-	replies []Reply
+	done    []*errand      // at most one for each petitioner
+	held    []*consignment // likewise
 	partial map[wire.Key]partialList
-	heldAt  time.Duration // when the parcels came
 }
 
 // An errand is a petition that this device is getting grants for.
@@ -66,7 +68,16 @@ type errand struct {
 	retry    pace.Retry
 }
 
-// A parcel is one device's share of an imported renewal. It answers each request of that device's until
+// A consignment is an imported renewal.
+type consignment struct {
+	petition Petition
+	replies  []Reply
+	parcels  map[wire.Key]*parcel
+	// asked is when this device made its own nonce in the petition, and came when the renewal was imported.
+	asked, came time.Duration
+}
+
+// A parcel is one device's share of a consignment. It answers each request of that device's until
 // better grants can be had: the device may have been asleep, or too far behind in the log to count it.
 type parcel struct {
 	nonce Nonce
@@ -101,19 +112,22 @@ func (k *Keeper) Procure(now clock.Time, p Petition) error {
 		return err
 	}
 	c, e := &k.courier, &errand{petition: p, root: root, began: now.Boot}
-	waiting := slices.Clone(c.waiting)
-	if c.errand != nil {
-		waiting = append(waiting, c.errand)
-	}
-	if waiting = slices.DeleteFunc(waiting, e.rivals); len(waiting) >= maxRenewals {
+	waiting := slices.DeleteFunc(c.unfinished(), e.rivals)
+	if len(waiting) >= maxRenewals {
 		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; take it to an uplink first", wire.ErrOversized, maxRenewals)
 	}
 	c.errand, c.waiting = e, waiting
 	return nil
 }
 
-// rivals reports whether two errands are for one petitioner.
-func (e *errand) rivals(o *errand) bool { return e.petition[0].Device == o.petition[0].Device }
+func (e *errand) rivals(o *errand) bool { return e.petition.rivals(o.petition) }
+
+func (c *courier) unfinished() []*errand {
+	if c.errand == nil {
+		return slices.Clone(c.waiting)
+	}
+	return append(slices.Clone(c.waiting), c.errand)
+}
 
 // next takes up the next errand, if there is one, and returns when to step it.
 func (c *courier) next(now time.Duration) time.Duration {
@@ -169,8 +183,13 @@ func (k *Keeper) nextErrand() time.Duration {
 	return c.next(k.now.Boot)
 }
 
-// redo asks again for the grants that a change of vouchers has outdated.
-func (c *courier) redo() { c.waiting, c.done = append(c.waiting, c.done...), nil }
+// redo asks again for the grants that a change of vouchers has outdated, unless their petitioner has asked again since.
+func (c *courier) redo() {
+	for _, newer := range c.unfinished() {
+		c.done = slices.DeleteFunc(c.done, newer.rivals)
+	}
+	c.waiting, c.done = append(c.waiting, c.done...), nil
+}
 
 func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 	if err := r.verify(k.cfg.Scope); err != nil {
@@ -204,24 +223,49 @@ func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
 	if err := k.checkRenewal(root, renewal); err != nil {
 		return 0, err
 	}
-	k.Hold(renewal)
+	c := k.hold(renewal)
 	for _, t := range renewal.Petition {
-		k.deliver(t.Device)
+		k.deliver(c, t.Device)
 	}
-	return len(k.courier.parcels), nil
+	return len(c.parcels), nil
 }
 
-// Hold keeps a renewal that Deliver has taken, for the devices that ask. Call it again after a restart.
+// Held returns the renewals that Deliver has taken, and keeps for the devices that ask.
+func (k *Keeper) Held() (renewals []Renewal) {
+	for _, c := range k.courier.held {
+		renewals = append(renewals, Renewal{Petition: c.petition, Replies: c.replies, Lists: k.listsFor(c.replies)})
+	}
+	return renewals
+}
+
+// Hold takes back, after a restart, a renewal that Held returned.
 func (k *Keeper) Hold(renewal *Renewal) {
-	k.learnLists(renewal)
-	_, paths, _ := renewal.Petition.merkle()
-	k.courier.parcels, k.courier.replies, k.courier.heldAt = map[wire.Key]*parcel{}, renewal.Replies, k.now.Boot
-	for i, path := range paths {
-		t := renewal.Petition[i]
+	if _, _, err := renewal.Petition.merkle(); err == nil {
+		k.learnLists(renewal)
+		k.hold(renewal)
+	}
+}
+
+// hold keeps each petitioner's newest renewal.
+func (k *Keeper) hold(renewal *Renewal) *consignment {
+	c := &consignment{petition: renewal.Petition, replies: renewal.Replies, parcels: map[wire.Key]*parcel{}, asked: math.MinInt64, came: k.now.Boot}
+	_, paths, _ := c.petition.merkle()
+	for i, t := range c.petition {
 		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
-			k.courier.parcels[t.Device] = &parcel{nonce: t.Nonce, path: path}
+			c.parcels[t.Device] = &parcel{nonce: t.Nonce, path: paths[i]}
+		}
+		if made, ok := k.mint.madeAt(t.Nonce); ok {
+			c.asked = made
 		}
 	}
+	held := slices.DeleteFunc(k.courier.held, func(o *consignment) bool {
+		return k.now.Boot-o.came >= k.facts.length() || o.petition.rivals(c.petition) && o.asked <= c.asked
+	})
+	if !slices.ContainsFunc(held, func(o *consignment) bool { return o.petition.rivals(c.petition) }) {
+		held = append(held, c)
+	}
+	k.courier.held = held[max(0, len(held)-maxRenewals):]
+	return c
 }
 
 func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
@@ -254,19 +298,21 @@ func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
 // redeliver answers a request with the carried grants, unless better ones can be had. A lease that
 // ends no later than they can is no sign of that, since it may have come in the same file.
 func (k *Keeper) redeliver(device wire.Key) {
-	spent := k.courier.heldAt + k.facts.length()
-	better := k.holder.end > spent && k.renewing(k.now.Boot)
-	if k.now.Boot < spent && !better {
-		k.deliver(device)
+	for _, c := range k.courier.held {
+		spent := c.came + k.facts.length()
+		better := k.holder.end > spent && k.renewing(k.now.Boot)
+		if k.now.Boot < spent && !better {
+			k.deliver(c, device)
+		}
 	}
 }
 
-func (k *Keeper) deliver(device wire.Key) {
-	p := k.courier.parcels[device]
+func (k *Keeper) deliver(c *consignment, device wire.Key) {
+	p := c.parcels[device]
 	if p == nil {
 		return
 	}
-	for _, r := range k.courier.replies {
+	for _, r := range c.replies {
 		k.send(device, Message{Reply: &Reply{Nonce: p.nonce, Path: slices.Concat(p.path, r.Path), Grant: r.Grant}})
 		k.sendList(device, r.Grant.Standing.Digest, 0)
 	}

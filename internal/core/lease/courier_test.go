@@ -225,3 +225,52 @@ func TestALaptopCarriesTheRequestsOfTwoSites(t *testing.T) {
 		t.Errorf("it brings back %d renewals", len(renewals))
 	}
 }
+
+func TestAChangeOfVouchersRevivesNoRequestThatANewerHasReplaced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	gateway, courier := w.gateway(1), w.laptop(2)
+	move(1, w.site(1)...)
+	w.Run(2 * time.Hour)
+	w.errandFor(t, gateway, courier)
+	today := gateway.keeper.Petition(gateway.now())
+	if err := courier.keeper.Procure(courier.now(), today); err != nil {
+		t.Fatal(err)
+	}
+	courier.keeper.courier.redo()
+	courier.step()
+	w.Run(time.Minute)
+	if renewals := courier.keeper.Renewals(courier.now()); len(renewals) != 1 || !slices.Equal(renewals[0].Petition, today) {
+		t.Error("it does not bring back the grants for the newer request alone")
+	}
+}
+
+func TestASleeperGetsItsBestGrantsWhateverIsImportedAfterThem(t *testing.T) {
+	t.Parallel()
+	for _, after := range []string{"another site's renewal", "yesterday's"} {
+		w := newWorld(t, 7, 3, long)
+		gateway, neighbour, sleeper := w.gateway(1), w.gateway(2), w.laptop(1)
+		move(1, w.site(1)...)
+		move(2, w.site(2)...)
+		w.Run(2 * time.Hour)
+		later := w.errandFor(t, gateway, w.laptop(3))
+		w.Run(20 * time.Hour)
+		asked := w.Now
+		own := w.errandFor(t, gateway, w.laptop(3))
+		if after != "yesterday's" {
+			neighbour.keeper.clientele.nonces[gateway.key] = own.Petition[0].Nonce
+			later = w.errandFor(t, neighbour, w.laptop(4))
+		}
+		sleeper.sleep(time.Minute, func() {
+			for _, renewal := range []*Renewal{own, later} {
+				if _, err := gateway.keeper.Deliver(gateway.now(), renewal); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+		w.Run(time.Hour)
+		if end := w.Now + sleeper.keeper.Status(sleeper.now()).Left; end < asked+long-2*time.Hour {
+			t.Errorf("after %s: it is leased until %v after asking", after, end-asked)
+		}
+	}
+}

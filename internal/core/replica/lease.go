@@ -24,11 +24,13 @@ const (
 	arrivalKey = "lease/arrival"
 )
 
-// carried is the last renewal that a file brought to this site. It is stored for the devices that were away.
+// carried holds the renewals that files have brought to this site. It is stored for the devices that were away.
 type carried struct {
 	// Until is in Unix seconds. It only saves sending grants that are of no more use.
 	Until   int64         `cbor:"1,keyasint"`
 	Renewal lease.Renewal `cbor:"2,keyasint"`
+	// Others are those of further petitioners.
+	Others []lease.Renewal `cbor:"3,keyasint,omitempty"`
 }
 
 // leaseHost is a lease.Host. Everything goes direct, because after an outage a
@@ -98,8 +100,11 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	}
 	keeper, err := lease.Open(cfg, facts, r.now)
 	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {
-		c.Renewal.Lists, _ = wire.Decode[[]lease.List](lists) // an earlier release stored none
-		keeper.Hold(&c.Renewal)
+		named, _ := wire.Decode[[]lease.List](lists) // an earlier release stored none
+		for _, renewal := range append([]lease.Renewal{c.Renewal}, c.Others...) {
+			renewal.Lists = named
+			keeper.Hold(&renewal)
+		}
 	}
 	return keeper, err
 }
@@ -242,13 +247,22 @@ func (v *vouching) deliver(now clock.Time, renewals []lease.Renewal) (notes []st
 		devices, refusal := v.keeper.Deliver(now, &renewal)
 		err = errors.Join(err, refusal)
 		if devices > 0 {
-			until := now.Wall.Add(v.r.ledger.Roster().Authority().Lease)
-			v.r.put(carriedKey, wire.Encode(carried{Until: until.Unix(), Renewal: renewal}))
-			v.r.put(listsKey, wire.Encode(renewal.Lists))
+			v.storeHeld(now)
 			notes = append(notes, fmt.Sprintf("passed on lease grants for %d of this site's devices", devices))
 		}
 	}
 	return notes, err
+}
+
+func (v *vouching) storeHeld(now clock.Time) {
+	held := v.keeper.Held()
+	var lists []lease.List
+	for _, renewal := range held {
+		lists = append(lists, renewal.Lists...)
+	}
+	until := now.Wall.Add(v.r.ledger.Roster().Authority().Lease)
+	v.r.put(carriedKey, wire.Encode(carried{Until: until.Unix(), Renewal: held[0], Others: held[1:]}))
+	v.r.put(listsKey, wire.Encode(lists))
 }
 
 // procure asks for grants, if the petition is another member's.
