@@ -66,7 +66,7 @@ type calendar struct {
 	agreed origin
 	// told is the vouchers' last date, even if the log ruled it out.
 	told origin
-	// doubt is the most by which a slow grant or a liar can have put agreed ahead of the honest vouchers.
+	// doubt is the most by which a slow grant, a liar or a reboot can have put agreed ahead of the honest vouchers.
 	doubt origin
 	// dispute is nil unless the grants disagree, and are too few to outvote liars.
 	dispute *dispute

@@ -41,7 +41,8 @@ func (k *Keeper) restorePast() (err error) {
 	if k.cfg.Stored.Past != nil {
 		stored, err = wire.DecodeStored[storedPast]("the passed expiries", k.cfg.Stored.Past, pastVersion)
 	}
-	k.calendar.ended, k.calendar.doubt = stored.Ended, stored.Doubt
+	k.calendar.ended = stored.Ended
+	k.calendar.doubt += stored.Doubt
 	k.calendar.follow(&Facts{}, &k.facts, k.now.Boot)
 	return err
 }

@@ -144,3 +144,24 @@ func TestALogThatIsDatedAheadIsNamedUntilTheNextEntry(t *testing.T) {
 		t.Errorf("after the next entry it warns %q, and refuses the locum: %t", warnings(), d.refusesLocum())
 	}
 }
+
+func TestAClockThatIsFastAtABootStartsNoRuleAndEndsNoAccessForGood(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(8 * time.Hour)
+	d := w.laptop(1)
+	move(1, d)
+	d.skew = 9 * time.Hour
+	d.boot()
+	for range 2 {
+		if w.Run(time.Minute); !d.leased() || d.hasStarted(time.Minute-d.skew) || len(d.keeper.calendar.ended) > 0 {
+			t.Fatalf("leased: %t, started early: %t, ended for good: %v", d.leased(), d.hasStarted(time.Minute-d.skew), d.keeper.calendar.ended)
+		}
+		d.restart()
+	}
+	move(0, d)
+	w.Run(2 * time.Hour)
+	if w.wantLocum(t, time.Minute, false); !d.hasStarted(-5*time.Second - d.skew) {
+		t.Error("rules still start late after a renewal")
+	}
+}

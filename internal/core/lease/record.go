@@ -92,6 +92,7 @@ func (k *Keeper) restore() error {
 	elapsed, counted := r.elapsed(k.cfg.Machine, k.now)
 	if counted && r.Agreed != 0 {
 		k.calendar.expected = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
+		k.calendar.doubt = origin(max(elapsed-k.now.Boot, 0).Milliseconds()) // only this machine's clock tells how long it was off
 	}
 	if counted && elapsed < r.Left {
 		k.holder.end, k.calendar.agreed = k.now.Boot+r.Left-elapsed, k.calendar.expected

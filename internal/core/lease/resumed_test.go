@@ -117,7 +117,7 @@ func TestACarriedLeaseStartsNoRuleEarly(t *testing.T) {
 func TestACarriedLeaseConfirmsTheDateThatABatteryKept(t *testing.T) {
 	t.Parallel()
 	g := carryAfterReboot(t, true)
-	if ahead, known := g.ahead(); !known || ahead.Abs() > time.Second || !g.hasStarted(-2*time.Second) {
+	if ahead, known := g.ahead(); !known || ahead.Abs() > time.Second || g.hasStarted(time.Second) || !g.hasStarted(-61*time.Minute) {
 		t.Errorf("the date is ahead by %v (known: %t)", ahead, known)
 	}
 }
