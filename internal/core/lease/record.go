@@ -90,8 +90,8 @@ func (k *Keeper) restore() error {
 		r.Left -= k.cfg.Machine.Missed
 	}
 	elapsed, counted := r.elapsed(k.cfg.Machine, k.now)
-	if counted && r.Agreed != 0 {
-		k.calendar.expected = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
+	if date := k.storedDate(&r); counted && date != 0 {
+		k.calendar.expected = originOf(date.date(r.Boot+elapsed), k.now.Boot)
 		k.calendar.doubt = origin(max(elapsed-k.now.Boot, 0).Milliseconds()) // only this machine's clock tells how long it was off
 	}
 	if counted && elapsed < r.Left {
@@ -137,7 +137,7 @@ func (k *Keeper) stepRecord() time.Duration {
 			Shorter: shorter,
 			Record:  wire.Encode(stored),
 			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
-			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed}),
+			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed, k.calendar.expected, stored.Wall}),
 			Past:    wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
 		})
 	}

@@ -16,16 +16,31 @@ const leastStep = origin(time.Second / time.Millisecond)
 type storedResumed struct {
 	Version int    `cbor:"1,keyasint"`
 	Clock   origin `cbor:"2,keyasint,omitempty"`
+	// Expected is the calendar's while it has no agreed date, and Wall is that of the record which it belongs to.
+	Expected origin `cbor:"3,keyasint,omitempty"`
+	Wall     int64  `cbor:"4,keyasint,omitempty"`
 }
 
 const resumedVersion = 1
 
-// restoreResumed finds out whether this machine's clock may have resumed in this boot.
-func (k *Keeper) restoreResumed(sameBoot bool) (err error) {
-	var stored storedResumed
-	if k.cfg.Stored.Resumed != nil {
-		stored, err = wire.DecodeStored[storedResumed]("the state of the clock", k.cfg.Stored.Resumed, resumedVersion)
+func (k *Keeper) loadResumed() (storedResumed, error) {
+	if k.cfg.Stored.Resumed == nil {
+		return storedResumed{}, nil
 	}
+	return wire.DecodeStored[storedResumed]("the state of the clock", k.cfg.Stored.Resumed, resumedVersion)
+}
+
+// storedDate returns the date that was agreed or expected when a record was written, or 0.
+func (k *Keeper) storedDate(r *record) origin {
+	if stored, _ := k.loadResumed(); r.Agreed == 0 && stored.Wall == r.Wall { // restoreResumed reports damage
+		return stored.Expected
+	}
+	return r.Agreed
+}
+
+// restoreResumed finds out whether this machine's clock may have resumed in this boot.
+func (k *Keeper) restoreResumed(sameBoot bool) error {
+	stored, err := k.loadResumed()
 	switch {
 	case !k.cfg.Machine.Unset:
 	case sameBoot:

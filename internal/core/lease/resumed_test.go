@@ -107,6 +107,23 @@ func (d *device) hasStarted(after time.Duration) bool {
 	return v.InForce(&roster.Rule{Starts: roster.Expiry(d.now().Wall.Add(after).Unix())}, d.now())
 }
 
+func TestALapsedDeviceKeepsItsBatterysDateThroughSeveralBoots(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	g := w.gateway(1)
+	move(1, g)
+	g.keeper = nil
+	w.Run(long)
+	for _, start := range []func(){g.boot, g.restart, g.boot} {
+		w.Run(time.Minute)
+		start()
+	}
+	g.deliver(t, w.errandFor(t, g, w.laptop(2)))
+	if ahead, known := g.ahead(); !known || ahead.Abs() > time.Second {
+		t.Errorf("the date is ahead by %v (known: %t)", ahead, known)
+	}
+}
+
 func TestACarriedLeaseStartsNoRuleEarly(t *testing.T) {
 	t.Parallel()
 	if g := carryAfterReboot(t, false); g.hasStarted(time.Minute) || !g.hasStarted(-61*time.Minute) {
