@@ -251,7 +251,7 @@ func (d *describer) add(m roster.Member, replaces wire.Key) {
 		line += fmt.Sprintf(" in place of %s, with its networks, tags, rules, routes and phones", d.device(replaces))
 	}
 	if m.Phone() {
-		line += ", as a WireGuard phone behind " + d.device(m.Via)
+		line += fmt.Sprintf(", as a WireGuard phone behind %s (key %s)", d.device(m.Via), m.Via.Short())
 	}
 	if len(m.Tags) > 0 {
 		line += ", tagged " + list(m.Tags)

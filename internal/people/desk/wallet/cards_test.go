@@ -127,3 +127,15 @@ func TestACardWarnsOfARuleThatMatchesNothing(t *testing.T) {
 		t.Errorf("the card is %+v", card)
 	}
 }
+
+func TestAPhonesCardPutsEachKeyBesideItsDevice(t *testing.T) {
+	o := newOffice(t)
+	phone := chaintest.Device{Name: "phone", Networks: []string{"clinic-1"}, Tags: []string{"nurse"}}.Member(1)
+	phone.Key, phone.Via = roster.PhoneKey(phone.Tunnel), o.org.Key("clinic-1-gateway")
+	lines := strings.Join(o.card(1, o.propose(0, roster.Change{Add: []roster.Member{phone}})).Lines, "\n")
+	for _, want := range []string{"add phone (key " + phone.Key.Short() + ")", "behind clinic-1-gateway (key " + phone.Via.Short() + "), tagged nurse"} {
+		if !strings.Contains(lines, want) {
+			t.Errorf("want %q in %q", want, lines)
+		}
+	}
+}
