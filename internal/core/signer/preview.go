@@ -160,7 +160,11 @@ func (p *previewer) network(name string) {
 		}
 	}
 	if _, free := now.Covers(roster.Rule{}); was.Open() && members > 0 && !free {
-		p.say("WARNING: %s has no rules now, so its %d members reach each other freely. This blocks all other traffic between them, ping included", name, members)
+		ping := ", ping included"
+		if slices.ContainsFunc(now.Rules, func(rule roster.Rule) bool { return rule.Proto == policy.ICMP }) {
+			ping = ""
+		}
+		p.say("WARNING: %s has no rules now, so its %d members reach each other freely. This blocks all other traffic between them%s", name, members, ping)
 	}
 	if unreachable != nil {
 		p.say("no rule of %s then lets anything reach %s", name, some(unreachable))

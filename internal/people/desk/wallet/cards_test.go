@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -136,6 +137,17 @@ func TestAPhonesCardPutsEachKeyBesideItsDevice(t *testing.T) {
 	for _, want := range []string{"add phone (key " + phone.Key.Short() + ")", "behind clinic-1-gateway (key " + phone.Via.Short() + "), tagged nurse"} {
 		if !strings.Contains(lines, want) {
 			t.Errorf("want %q in %q", want, lines)
+		}
+	}
+}
+
+func TestACardSaysThatPingIsBlockedOnlyIfItIs(t *testing.T) {
+	for proto, blocked := range map[uint8]bool{policy.TCP: true, policy.ICMP: false} {
+		o := newOffice(t)
+		network, _ := o.ledger.Roster().Network("clinic-1")
+		id := o.propose(0, roster.Change{Networks: []roster.NetworkEdit{network.Edit([]roster.Rule{{Proto: proto}}, true)}})
+		if said := strings.Join(o.card(1, id).Warnings, "\n"); !strings.Contains(said, "blocks all other") || strings.Contains(said, "ping included") != blocked {
+			t.Errorf("a rule for protocol %d warns %q", proto, said)
 		}
 	}
 }
