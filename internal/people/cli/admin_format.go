@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -114,7 +114,7 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 	if len(r.Missing) > 0 {
 		s.notef("WARNING: %s did not say that they read format %d. Any that runs an older release stops renewing at the switch, "+
 			"and lapses within %s with the phones behind it, until it is upgraded: %s.",
-			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
+			count(len(r.Missing), "device"), format, a.Lease, someOf(r.Missing, cmp.Or(s.mostNamed, len(r.Missing))))
 	}
 	if proposer {
 		s.notef("Upgrade every admin's tool, desk and agent first. An older one cannot see this change, and can sign nothing once it lands, not even a removal.")

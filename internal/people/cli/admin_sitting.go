@@ -51,6 +51,8 @@ type sitting struct {
 	reason string
 	// asked means that the sitting has come as far as its prompt.
 	asked bool
+	// mostNamed bounds the devices that a warning lists, unless it is 0.
+	mostNamed int
 }
 
 func destroyedFlag(cmd *cobra.Command, destroyed *bool) {

@@ -214,21 +214,32 @@ func (d deskDevice) Verifier() api.Service { return &receiptChecker{Service: d.S
 
 func (d deskDevice) GatherVotes(ctx context.Context) error { return gatherVotes(ctx, d.Service) }
 
-// Holds runs the checks that "qmesh approve" does, for an admin who has signed nothing.
-func (d deskDevice) Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error) {
-	s := &sitting{app: d.app, svc: d.Service, ledger: l, log: l.Scope().Log}
+// Vet runs the checks that "qmesh approve" does, for an admin who has signed nothing.
+func (d deskDevice) Vet(ctx context.Context, l *chain.Ledger) (map[string]desk.Findings, error) {
+	const namesOnACard = 100
+	var notes strings.Builder
+	noting := *d.app
+	noting.Stderr = &notes
+	s := &sitting{app: &noting, svc: d.Service, ledger: l, log: l.Scope().Log, mostNamed: namesOnACard}
 	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
 	s.askVouchers(ctx, s.view)
-	holds := map[string]string{}
+	all := map[string]desk.Findings{}
 	for _, item := range s.view.Survey().Waiting {
-		holds[item.ID] = ""
+		notes.Reset()
 		err := s.checkVouchers(ctx, item, false)
 		if err == nil && s.view.RivalsASavedEntry(item) {
 			err = s.view.CheckVouchers(false)
 		}
+		var found desk.Findings
 		if err != nil {
-			holds[item.ID] = failureLine(err)
+			found.Hold = failureLine(err)
 		}
+		for note := range strings.SplitSeq(notes.String(), "\n") {
+			if warning, ok := strings.CutPrefix(note, "WARNING: "); ok {
+				found.Warnings = append(found.Warnings, warning)
+			}
+		}
+		all[item.ID] = found
 	}
-	return holds, ctx.Err()
+	return all, ctx.Err()
 }

@@ -32,12 +32,19 @@ var embedded embed.FS
 // A Device is the daemon behind a desk.
 type Device interface {
 	api.Service
-	// Holds says for each waiting change, by its id, why it should not be approved. Most have no reason.
-	Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error)
+	// Vet checks each waiting change against the network, and returns the findings by its id.
+	Vet(ctx context.Context, l *chain.Ledger) (map[string]Findings, error)
 	// Verifier returns the daemon behind a check of every receipt, for one removal.
 	Verifier() api.Service
 	// GatherVotes has the daemon fetch what waits at every device, or says why some vote may not have reached it.
 	GatherVotes(ctx context.Context) error
+}
+
+// Findings are what the checks of one change found.
+type Findings struct {
+	// Hold says why it should not be approved. Most have no reason.
+	Hold     string
+	Warnings []string
 }
 
 // Config is what Serve needs.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,8 +63,8 @@ func (p *probe[T]) ask(ctx context.Context, ask func(context.Context) (T, error)
 }
 
 type probes struct {
-	alone probe[bool]
-	holds probe[map[string]string]
+	alone    probe[bool]
+	findings probe[map[string]Findings]
 
 	mu       sync.Mutex
 	removals map[wire.Key]*removal
@@ -143,18 +144,20 @@ const vetEvery = 3 * time.Second
 
 // vet withholds approval of a change that concerns the vouchers until they have been asked.
 func (d *Desk) vet(c *card, l *chain.Ledger) {
-	hold, known := "", false
+	found, known := Findings{}, false
 	if !c.Seals.Empty() {
-		hold, known = d.holdsRemoval(c.Device.Key, c.Seals)
-	} else if holds := d.probes.holds.latest(vetEvery, func(ctx context.Context) (map[string]string, error) { return d.cfg.Device.Holds(ctx, l.Clone()) }); holds != nil {
-		hold, known = (*holds)[c.ID]
+		found.Hold, known = d.holdsRemoval(c.Device.Key, c.Seals)
+	} else if all := d.probes.findings.latest(vetEvery, func(ctx context.Context) (map[string]Findings, error) { return d.cfg.Device.Vet(ctx, l.Clone()) }); all != nil {
+		found, known = (*all)[c.ID]
 	}
 	if !known {
-		hold = "Your desk is still checking that the gateways answer"
+		found.Hold = "Your desk is still checking that the gateways answer"
 	}
-	if hold != "" {
-		c.Warnings, c.Approve = append([]string{hold}, c.Warnings...), nil
+	c.Warnings = slices.Concat(c.Warnings, found.Warnings)
+	if found.Hold != "" {
+		c.Warnings, c.Approve = append([]string{found.Hold}, c.Warnings...), nil
 	}
+	c.Routine = c.Routine && len(c.Warnings) == 0
 }
 
 // holdsRemoval says why the page must not be the first to sign against a voucher, once that is known.
