@@ -58,6 +58,8 @@ type Facts struct {
 	Barred func(wire.Key) bool
 	// Times gives what this device saw of a barred key. It may be nil.
 	Times func(wire.Key) Times
+	// BarredBy gives a time by which a key's bar was on disk, if one is stored. It may be nil.
+	BarredBy func(wire.Key) (time.Duration, bool)
 	// Neighbours counts the devices on this one's LAN.
 	Neighbours int
 	// PassedOver holds the sets of vouchers that reseats have replaced.
@@ -129,7 +131,13 @@ func (c *Service) heldSince(key wire.Key) (time.Duration, bool) {
 	if at, ok := c.since[key]; ok {
 		return at, true
 	}
-	return c.syncedAt, c.unsynced == 0 && c.facts.Barred(key)
+	since := c.syncedAt
+	if c.facts.BarredBy != nil {
+		if at, ok := c.facts.BarredBy(key); ok {
+			since = min(since, at)
+		}
+	}
+	return since, c.unsynced == 0 && c.facts.Barred(key)
 }
 
 // Receive handles a message from a member.

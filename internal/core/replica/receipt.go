@@ -17,7 +17,7 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	facts := receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	facts := receipt.Facts{Times: v.r.witnessed, BarredBy: v.barredBy, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
 	if v.around != nil {
 		facts.Neighbours = len(v.around.Nearby)
 	}
@@ -27,6 +27,7 @@ func (v *vouching) receiptFacts() receipt.Facts {
 func (v *vouching) newReceipts() *receipt.Service {
 	r := v.r
 	v.told.barred = r.ledger.BarredKeys() // receipts for these were offered before the restart
+	v.resumeOdometer()
 	receipts := receipt.New(r.cfg.Scope, r.cfg.Self, v.receiptFacts(), r.now.Boot, func(to wire.Key, m receipt.Message) {
 		r.sendDirect(to, VoucherMessage{Receipt: &m}.Frame())
 	})
@@ -46,6 +47,7 @@ func (v *vouching) tellReceipts(before, after []wire.Key) {
 	barred, shut := v.r.now.Wall, slices.Concat(fresh, v.removedUnbarred(before))
 	v.r.afterSync(func() {
 		v.r.witness(shut, barred)
+		v.dateBars(shut)
 		v.receipts.Synced(v.r.now.Boot)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
@@ -202,4 +203,27 @@ func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *tes
 
 func sortedKeys(keys ...wire.Key) []wire.Key {
 	return slices.SortedFunc(slices.Values(keys), wire.Key.Compare)
+}
+
+func TestARestartDoesNotMoveTheEndOfLeases(t *testing.T) {
+	const down = 10 * time.Minute
+	for boot, mayMove := range map[string]time.Duration{"first": time.Second, "second": down + 5*time.Minute} { // a reboot forgets how long it took
+		m := newMesh(t, 1, 3)
+		gateways, laptops := m.clinics(1, 3)
+		g, stolen := gateways[0], laptops[0]
+		restart := func(boot string, after time.Duration) {
+			g.crash()
+			m.run(after, nil)
+			g.machine = clock.Machine{BootID: boot}
+			g.boot()
+		}
+		restart("first", time.Second)
+		removed := g.time().Wall
+		g.take(m.order(stolen.name))
+		m.run(2*time.Hour, nil)
+		restart(boot, down)
+		if over := g.inquire(stolen.key, 2*time.Second).LeasesEnd.Sub(removed) - m.org.Head.Roster.Authority().Lease; over < 0 || over > mayMove {
+			t.Errorf("in the %s boot, leases are said to end L + %v after the removal", boot, over)
+		}
+	}
 }

@@ -67,7 +67,8 @@ type vouching struct {
 	alone, sealed wire.Hash
 	endorsement   endorsement
 	// forks holds, by voucher, how its accepted log differs from this device's.
-	forks map[wire.Key]error
+	forks    map[wire.Key]error
+	odometer odometer
 }
 
 func openVouching(r *Replica, now clock.Time) error {
@@ -233,7 +234,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 		}
 		wake = min(wake, receipts, v.ring.Step(now.Boot), v.stepReports(now), v.board.Step(now.Boot))
 	}
-	wake = min(wake, v.keeper.Step(now))
+	wake = min(wake, v.stepOdometer(), v.keeper.Step(now))
 	var is view.View
 	v.keeper.Fill(&is)
 	wake = min(wake, v.r.stepBriefing(is.Syncing))
