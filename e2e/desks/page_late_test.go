@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"qmesh/e2e/rig"
+	"qmesh/internal/people/console/browser"
 )
 
 func TestATakeBackThatCameTooLateSaysThatTheChangeLanded(t *testing.T) {
@@ -49,4 +52,30 @@ func TestAnOpenPageLoadsItselfAgainAfterAnUpgrade(t *testing.T) {
 	p.Miss("it would")
 	p.divert(`path.includes("hello")`, `real(path, init).then((r) => r.json()).then((hello) => Response.json({...hello, signer: hello.signer && "newer"}))`)
 	p.See("it would reload")
+}
+
+// The wallet's own tests say when a vote needs the vouchers. Here every signing is made to ask for them.
+func TestThePageSignsAgainWithTheVouchersThatAnswer(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	id := d.Sign("admin1", atDesk, "edit", "clinic3-1", "--tag", "imaging")
+	p.See("Change clinic3-1")
+	p.evaluate(`const post = Worker.prototype.postMessage;
+		Worker.prototype.postMessage = function (call, ports) {
+			if (call.method === "sign" && !call.args.answering) return ports[0].postMessage({result: {ask_vouchers: true}});
+			if (call.method === "sign") window.answering = call.args.answering;
+			post.call(this, call, ports);
+		}`)
+	answering := func() string {
+		return browser.Read(p.Tab, chromedp.Evaluate[string](`JSON.stringify(window.answering)`))
+	}
+	p.Click("Approve")
+	p.See("You approved it")
+	d.counts(id, true)
+	rig.WantText(t, answering(), d.DeviceKey("clinic2-gateway").Public().String())
+
+	p.drop(`path.includes("answering")`)
+	p.Click("Take my approval back")
+	p.See("You rejected it")
+	d.counts(id, false)
+	rig.WantText(t, answering(), "[]")
 }
