@@ -30,7 +30,12 @@ func (h reportHost) Links() (peers []wire.Key) {
 }
 
 func (h reportHost) Send(to wire.Key, m reports.Message) {
-	h.r.send(to, VoucherMessage{Reports: &m}.Frame())
+	body := VoucherMessage{Reports: &m}.Frame()
+	if h.r.link(to) != nil {
+		h.r.send(to, body)
+	} else {
+		h.r.sendDirect(to, body)
+	}
 }
 
 func (h reportHost) Store(id wire.Hash, e *reports.Entry) {
@@ -56,7 +61,7 @@ func (h reportHost) Dismissed(e reports.Entry) {
 
 func (v *vouching) reportFacts() reports.Facts {
 	l := v.r.ledger
-	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Outdated: v.r.Outdated(), Length: v.r.length(), Past: l.Predecessors()}
+	return reports.Facts{Self: v.r.self, Roster: l.Roster(), Barred: l.Barred, Outdated: v.r.Outdated(), Length: v.r.length(), Past: l.Predecessors()}
 }
 
 // repeatReports has the open reports sent again to a computer with a pass, which refused those that came ahead of the log.

@@ -47,10 +47,13 @@ type Entry struct {
 	Length uint64 `cbor:"-"`
 	// witnesses holds, by retired admin, the vouchers that have sent its dismissal.
 	witnesses map[wire.Key][]wire.Key
+	// called counts the vouchers that have been asked to be one.
+	called int
 }
 
 // Facts is what the device knows of the log.
 type Facts struct {
+	Self   wire.Key
 	Roster *roster.Roster
 	Barred func(wire.Key) bool
 	// Outdated holds the keys that are barred here by a removal which other devices do not obey, in order.
@@ -112,6 +115,7 @@ func (f Facts) keepsOpen(e *Entry) bool { return e.Dismissal == nil && f.current
 type Host interface {
 	// Links lists the peers that this device has links to, and that may read reports.
 	Links() []wire.Key
+	// Send reaches a member with no link too, though that message may be lost.
 	Send(to wire.Key, m Message)
 	// Store writes an entry, or with nil deletes it.
 	Store(id wire.Hash, e *Entry)
@@ -277,10 +281,15 @@ func (b *Book) dismiss(e *Entry, from wire.Key, d Dismissal) error {
 	if err := d.Verify(b.scope); err != nil {
 		return err
 	}
-	if admin, may := b.facts.Dismisser(e, d.Admin); admin.Key == d.Admin && !may { // it has retired
+	admin, may := b.facts.Dismisser(e, d.Admin)
+	retired := admin.Key == d.Admin && !may
+	if retired {
 		b.witness(e, from, d.Admin)
 	}
 	if _, may := b.facts.Dismisser(e, d.Admin); !may {
+		if retired && slices.Contains(b.host.Links(), from) {
+			b.callWitnesses(e, d.Admin)
+		}
 		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
 	}
 	e.Dismissal = &d
@@ -292,11 +301,22 @@ func (b *Book) dismiss(e *Entry, from wire.Key, d Dismissal) error {
 
 // witness notes that a peer has taken a retired admin's dismissal, if it is a voucher. One that is honest sends no other.
 func (b *Book) witness(e *Entry, from, admin wire.Key) {
-	if !b.facts.voucher(from) || !slices.Contains(b.host.Links(), from) || slices.Contains(e.witnesses[admin], from) {
+	if !b.facts.voucher(from) || from == b.facts.Self || slices.Contains(e.witnesses[admin], from) {
 		return
 	}
 	if e.witnesses == nil {
 		e.witnesses = map[wire.Key][]wire.Key{}
 	}
 	e.witnesses[admin] = append(e.witnesses[admin], from)
+}
+
+// callWitnesses sends a report to the next few vouchers that this device has no link to. Those that hold its dismissal answer with that.
+// A link sends the dismissal again whenever it is sent the report, so this is repeated for as long as the report is open.
+func (b *Book) callWitnesses(e *Entry, admin wire.Key) {
+	a := b.facts.Roster.Authority()
+	others := lists.Without(a.Vouchers, slices.Concat(b.host.Links(), e.witnesses[admin], []wire.Key{b.facts.Self}))
+	for range min(len(others), 2*a.M()) {
+		b.host.Send(others[e.called%len(others)], Message{Reports: []Report{e.Report}})
+		e.called++
+	}
 }

@@ -260,6 +260,7 @@ func heardLate(t *testing.T) (*device, Report) {
 func TestARetiredAdminsDismissalCountsOnTheWordOfMVouchers(t *testing.T) {
 	d, r := heardLate(t)
 	own := d.org.Key("clinic-1-gateway")
+	d.facts.Self = own
 	for _, from := range []wire.Key{peer, otherPeer, own, d.more[0], d.more[0]} {
 		want(t, d.Receive(from, d.dismissal("admin3", r)), wire.ErrForged)
 	}
@@ -311,5 +312,19 @@ func TestAReportInFormat3IsAsTheFourthReleaseReadsIt(t *testing.T) {
 	r, err := d.File(d.org.Signer(nurse), Claim{Device: d.org.Key(phone), Reason: "lost", Time: 7})
 	if want(t, err, nil); !slices.Equal(wire.Encode(r.Claim), wire.Encode([]any{d.org.Key(nurse), d.org.Key(phone), "lost", 7})) {
 		t.Errorf("it is %x", wire.Encode(r.Claim))
+	}
+}
+
+func TestADeviceBehindOneVoucherAsksOthersAboutARetiredAdminsDismissal(t *testing.T) {
+	d, r := heardLate(t)
+	d.more = d.more[:1]
+	want(t, d.Receive(d.more[0], d.dismissal("admin3", r)), wire.ErrForged)
+	for _, voucher := range d.facts.Roster.Authority().Vouchers {
+		if asked := d.sent[voucher]; len(asked) == 1 && slices.Contains(asked[0].Reports, r) {
+			_ = d.Receive(voucher, d.dismissal("admin3", r)) // the first is refused too
+		}
+	}
+	if len(d.Waiting()) > 0 {
+		t.Errorf("it is open, after %d vouchers were asked", len(d.sent))
 	}
 }
