@@ -139,7 +139,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
-	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
+	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news, now))
 	listed, begun := map[wire.Key]bool{}, map[wire.Key]Decision{}
 	maps.Copy(listed, lists.Set(keys))
 	certified := noteCertificates(news, &notes)
@@ -179,7 +179,7 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 		}
 	}
 	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, l, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
-	err = errors.Join(err, noteSignings(disk, l, news, begun, &notes))
+	err = errors.Join(err, noteSignings(disk, l, news, now, begun, &notes))
 	return notes, err
 }
 

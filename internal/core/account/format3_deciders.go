@@ -39,12 +39,42 @@ func Deciding(disk store.Reader, l *chain.Ledger, given []chain.Order) (orders [
 	return orders, nil
 }
 
-// cameSaved returns the entries that remove a key and had their quorum when they first came, unless a quorum is all the admins.
-func cameSaved(l *chain.Ledger, news chain.News) []*chain.Node {
+// cameSaved returns those of savedRemovals that were signed out of the sight of a device which heard of them at some time.
+func cameSaved(l *chain.Ledger, news chain.News, heard time.Time) []*chain.Node {
+	fresh := freshVotes(news)
+	return lists.Filter(savedRemovals(l, news), func(n *chain.Node) bool { return isFresh(news, n) || missedAny(fresh[n.Hash], heard) })
+}
+
+// savedRemovals returns the entries that some news has saved, and whose removals other admins than their voters can have decided.
+func savedRemovals(l *chain.Ledger, news chain.News) []*chain.Node {
 	return lists.Filter(news.Saved, func(n *chain.Node) bool {
 		a := l.Roster().Authority()
-		return len(n.Removes) > 0 && a.K < len(a.Admins) && isFresh(news, n)
+		return len(n.Removes) > 0 && a.K < len(a.Admins)
 	})
+}
+
+// inTouch is the longest that a signature takes to reach a connected device.
+const inTouch = 30 * time.Second
+
+// missed reports whether a device that still lacked a vote at some time had been out of touch with its admin.
+func missed(v chain.Vote, lacked time.Time) bool {
+	return !v.Time().IsZero() && lacked.Sub(v.Time()) > inTouch
+}
+
+func missedAny(votes []chain.Vote, lacked time.Time) bool {
+	return slices.ContainsFunc(votes, func(v chain.Vote) bool { return missed(v, lacked) })
+}
+
+// freshVotes returns the votes that some news brings, by entry.
+func freshVotes(news chain.News) map[wire.Hash][]chain.Vote {
+	brought, fresh := slices.Clone(news.Fresh.Votes), map[wire.Hash][]chain.Vote{}
+	for _, r := range news.Fresh.Records {
+		brought = append(brought, r.Votes...)
+	}
+	for _, v := range brought {
+		fresh[v.Entry] = append(fresh[v.Entry], v)
+	}
+	return fresh
 }
 
 func removedBy(nodes []*chain.Node) map[wire.Key]bool {
@@ -115,11 +145,16 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 			notes.Put(name, d.stored())
 		}
 	}
-	for _, n := range cameSaved(l, news) {
+	fresh := freshVotes(news)
+	for _, n := range savedRemovals(l, news) {
+		unseen := isFresh(news, n)
 		for _, key := range n.Removes {
-			if d, err := readNote(disk, key); err != nil {
+			d, err := readNote(disk, key)
+			if err != nil {
 				return err
-			} else if d.madeOf(n.Votes) {
+			}
+			behind := unseen || missedAny(fresh[n.Hash], Instant(d.Time))
+			if behind && d.madeOf(n.Votes) {
 				drop(decisionPrefix+key.String(), d)
 			}
 		}

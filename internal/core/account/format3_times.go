@@ -86,16 +86,13 @@ func (s *Signing) take(b Ballot) {
 }
 
 // firstHand returns, by key, the ballots that may date a signature: all that are held on a key that some news bars, and otherwise those that it brings.
-func firstHand(l *chain.Ledger, news chain.News) map[wire.Key][]Ballot {
-	barredNow, secondHand, nodes := lists.Set(news.Barred), lists.Set(cameSaved(l, news)), lists.Set(news.Accepted)
-	fresh := map[wire.Hash][]chain.Vote{}
-	brought := slices.Clone(news.Fresh.Votes)
-	for _, r := range news.Fresh.Records {
-		brought = append(brought, r.Votes...)
-	}
-	for _, v := range brought {
-		if fresh[v.Entry] = append(fresh[v.Entry], v); l.Node(v.Entry) != nil {
-			nodes[l.Node(v.Entry)] = true
+// A vote that the device missed dates nothing, since it may have missed an earlier one of that admin's too.
+func firstHand(l *chain.Ledger, news chain.News, now time.Time) map[wire.Key][]Ballot {
+	barredNow, secondHand, nodes := lists.Set(news.Barred), lists.Set(cameSaved(l, news, now)), lists.Set(news.Accepted)
+	fresh := freshVotes(news)
+	for entry := range fresh {
+		if n := l.Node(entry); n != nil {
+			nodes[n] = true
 		}
 	}
 	if len(barredNow) > 0 {
@@ -109,7 +106,7 @@ func firstHand(l *chain.Ledger, news chain.News) map[wire.Key][]Ballot {
 		for _, key := range lists.Filter(n.Removes, func(key wire.Key) bool { return !secondHand[n] && l.Barred(key) }) {
 			votes := fresh[n.Hash]
 			if barredNow[key] {
-				votes = n.Votes
+				votes = lists.Filter(n.Votes, func(v chain.Vote) bool { return !missed(v, now) || !hasVoted(fresh[n.Hash], v.Admin) })
 			}
 			for _, v := range votes {
 				ballots[key] = append(ballots[key], Ballot{n.Header, v})
@@ -120,8 +117,8 @@ func firstHand(l *chain.Ledger, news chain.News) map[wire.Key][]Ballot {
 }
 
 // noteSignings begins one for each decision that is new. An order may outrun its last vote, which then counts unless it is dated after the cut-off.
-func noteSignings(disk store.Reader, l *chain.Ledger, news chain.News, begun map[wire.Key]Decision, notes *store.Batch) error {
-	ballots := firstHand(l, news)
+func noteSignings(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time, begun map[wire.Key]Decision, notes *store.Batch) error {
+	ballots := firstHand(l, news, now)
 	note := func(key wire.Key, d Decision, ballots []Ballot) {
 		for _, b := range lists.Filter(ballots, d.madeBy) {
 			d.Signing.take(b)
@@ -138,9 +135,13 @@ func noteSignings(disk store.Reader, l *chain.Ledger, news chain.News, begun map
 		if err != nil {
 			return err
 		}
-		if later = lists.Filter(later, func(b Ballot) bool { return !d.after(b.Vote) }); d.Signing != nil && len(later) > 0 {
+		if later = lists.Filter(later, func(b Ballot) bool { return !d.after(b.Vote) && !missed(b.Vote, Instant(d.Time)) }); d.Signing != nil && len(later) > 0 {
 			note(key, d, later)
 		}
 	}
 	return nil
+}
+
+func hasVoted(votes []chain.Vote, admin wire.Key) bool {
+	return slices.ContainsFunc(votes, func(v chain.Vote) bool { return v.Admin == admin })
 }
