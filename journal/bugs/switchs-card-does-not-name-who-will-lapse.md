@@ -5,4 +5,4 @@
 - **Cause.** The desk ran the command's checks, and kept only their refusals.
 - **Fix.** The card shows every warning of those checks, with up to 100 names. A card that the desk warns of is left out of "Approve all".
 - **Cost.** None.
-- **Test.** `TestASwitchsCardNamesWhoMayLapse` in `e2e/desks`.
+- **Test.** `TestADeskLearnsWhoMayLapseAtASwitch` and `TestACardShowsWhatItsChecksWarnOf`.

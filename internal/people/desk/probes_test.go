@@ -2,12 +2,14 @@ package desk
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/desk/wallet"
@@ -101,4 +103,30 @@ func TestADeskDoesNotTakeItsSitesSecondVoucherForAnotherSite(t *testing.T) {
 			}
 		}
 	}
+}
+
+// vetting is a daemon whose checks find the same of the change "id".
+type vetting struct {
+	Device
+	found Findings
+}
+
+func (v vetting) Vet(context.Context, *chain.Ledger) (map[string]Findings, error) {
+	return map[string]Findings{"id": v.found}, nil
+}
+
+func TestACardShowsWhatItsChecksWarnOf(t *testing.T) {
+	l := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 2)}).Ledger()
+	synctest.Test(t, func(t *testing.T) {
+		d := &Desk{cfg: Config{Device: vetting{found: Findings{Warnings: []string{"a laptop will lapse"}}}}}
+		var c card
+		for range 2 {
+			c = card{Card: wallet.Card{ID: "id", Approve: &wallet.Tap{}, Vetted: true, Routine: true}}
+			d.annotate(&c, l, false)
+			synctest.Wait()
+		}
+		if c.Approve == nil || c.Routine || !slices.Equal(c.Warnings, []string{"a laptop will lapse"}) {
+			t.Errorf("the card is %+v", c)
+		}
+	})
 }
