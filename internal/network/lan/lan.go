@@ -247,6 +247,20 @@ func (s *Site) Call(now time.Duration, key wire.Key) (_ packet.Packet, ok bool) 
 	return s.Beacon(AskOne, packet.IDOf(key)), true
 }
 
+// BeyondBroadcast lists the members to which a broadcast must be copied. A machine that has IPv4 broadcasts only by that,
+// which a neighbour with only IPv6 does not hear.
+func (s *Site) BeyondBroadcast(v *view.View) (addrs []netip.AddrPort) {
+	if !slices.ContainsFunc(s.Prefixes, func(p netip.Prefix) bool { return p.Addr().Is4() }) {
+		return nil
+	}
+	for _, n := range s.neighbours {
+		if n.addr.Addr().Is6() && v.Known(n.key) {
+			addrs = append(addrs, n.addr)
+		}
+	}
+	return addrs
+}
+
 // Foreign reports whether a beacon is another organisation's.
 func (s *Site) Foreign(b Beacon) bool { return b.Log != s.log }
 

@@ -187,6 +187,9 @@ func (n *Node) Tick(now time.Duration) {
 func (n *Node) broadcast(beacon packet.Packet, ok bool) {
 	if ok && !n.loopback {
 		n.out.Broadcasts = append(n.out.Broadcasts, beacon)
+		for _, addr := range n.site.BeyondBroadcast(n.view) {
+			n.sendWhole(Hop{Addr: addr}, beacon)
+		}
 	}
 }
 
