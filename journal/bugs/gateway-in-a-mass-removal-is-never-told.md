@@ -5,6 +5,6 @@
 - **Cause.** A hub answers a removed key only if it was a gateway, and asked the roster. That remembers the places of the last 256 removed devices.
 - **Fix.** At each logged removal, a device notes which of its own peers were gateways.
 - **Wrong guess.** That the notice had outgrown a direct message.
-- **Still open.** The note does not outlast a restart, so a gateway is not told if all its hubs have restarted since such a removal. Nor is it among over about 1,000 devices, whose list does outgrow the message.
-- **Cost.** One pass over the peers for each logged removal.
-- **Test.** `TestAGatewayIsToldThoughTheRosterHasForgottenItsPlace` in `internal/network/transport`.
+- **Second fix.** The note did not outlast a restart, and a list of over about 1,000 keys does outgrow a message. A hub whose roster has forgotten a caller's place now reads the log to see whether it was ever a gateway. A long notice goes in parts, 27 kB for each call.
+- **Cost.** One pass over the peers for each logged removal. One reading of the log after each start, if such a device calls.
+- **Tests.** `TestAGatewayIsToldThoughTheRosterHasForgottenItsPlace` and `TestALongNoticeArrivesInParts` in `internal/network/transport`, and those of `internal/core/replica/notice_test.go`.

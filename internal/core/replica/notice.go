@@ -5,9 +5,10 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/core/roster"
 )
 
-// Notice returns a direct message that proves a key's removal to that device itself, or nil if none that fits is held.
+// Notice returns a message that proves a key's removal to that device itself, or nil if none is held.
 func (r *Replica) Notice(key wire.Key) ([]byte, error) {
 	b := r.ledger.Against([]wire.Key{key})
 	decision, err := account.ReadDecision(r, key)
@@ -24,12 +25,59 @@ func (r *Replica) Notice(key wire.Key) ([]byte, error) {
 			}
 		}
 	}
-	for _, message := range r.urgentMessages(b, nil) {
-		for _, body := range [][]byte{message.EncodeUrgent(), abridge(message).EncodeUrgent()} {
-			if body = Frame(KindUrgent, body); len(body) < MaxDirect {
-				return body, nil
-			}
-		}
+	if messages := r.urgentMessages(b, nil); len(messages) > 0 {
+		return Frame(KindUrgent, messages[0].EncodeUrgent()), nil
 	}
 	return nil, err
+}
+
+// entriesPerRecall bounds the time for which one call of EverGateway holds the replica.
+const entriesPerRecall = 50
+
+// pastGateways holds the devices that the first read entries made gateways.
+type pastGateways struct {
+	read uint64
+	keys map[wire.Key]bool
+}
+
+// EverGateway is Roster.WasGateway for a device whose place the roster has forgotten. It goes by the entries that this
+// device holds, which at a voucher are all. Call it until it is sure, since each call reads only a few.
+func (r *Replica) EverGateway(key wire.Key) (was, sure bool) {
+	g := &r.pastGateways
+	if g.keys == nil {
+		g.keys = map[wire.Key]bool{}
+	}
+	for end := min(g.read+entriesPerRecall, r.length()); g.read < end; g.read++ {
+		record, held := r.ledger.Record(g.read)
+		if !held {
+			return g.keys[key], true
+		}
+		body, _ := record.Entry.Open() // it was opened when it was accepted
+		for _, c := range body.Changes {
+			g.note(c)
+		}
+	}
+	return g.keys[key], g.keys[key] || g.read >= r.length()
+}
+
+func (g *pastGateways) note(c roster.Change) {
+	for _, key := range c.AddVouchers {
+		g.keys[key] = true
+	}
+	for _, m := range c.Add {
+		if m.Phone() {
+			g.keys[m.Via] = true
+		}
+		if len(m.Routes) > 0 || g.keys[c.Replaces] {
+			g.keys[m.Key] = true
+		}
+	}
+	for _, e := range c.Edit {
+		if e.Via != (wire.Key{}) {
+			g.keys[e.Via] = true
+		}
+		if len(e.AddRoutes) > 0 || e.Standby != nil {
+			g.keys[e.Key] = true
+		}
+	}
 }

@@ -78,6 +78,7 @@ type Replica struct {
 	offers
 	pieces                 pieces
 	briefing               briefing
+	pastGateways           pastGateways
 	held                   holdings
 	barred                 map[wire.Key]struct{} // shared with the view, so replaced and never changed
 	provisional, suspended map[wire.Key]struct{} // likewise

@@ -14,3 +14,16 @@ func (d *Daemon) notice(gateway wire.Key) []byte {
 	}
 	return d.outgoing(gateway, body)
 }
+
+func (d *Daemon) serveNotices() {
+	d.mux.HandleRemoved(d.notice)
+	d.mux.HandleForgotten(d.everGateway)
+	d.mux.HandleLongNotice(func(from wire.Key, order []byte) { neighbours{d}.ReceiveOrder(from, order) })
+}
+
+func (d *Daemon) everGateway(key wire.Key) (was bool) {
+	for sure, running := false, true; running && !sure; {
+		running = d.step(func(r *replica.Replica, _ clock.Time) { was, sure = r.EverGateway(key) })
+	}
+	return was
+}

@@ -44,7 +44,7 @@ func (d *Daemon) goOnline() error {
 	go d.trimMemory()
 	go d.watchPulse(pulseEvery, stallAfter)
 	d.serveDirect()
-	d.mux.HandleRemoved(d.notice)
+	d.serveNotices()
 	if err := d.mesh.Start(); err != nil {
 		return err
 	}

@@ -66,6 +66,8 @@ const (
 	Handshakes
 	// Echoes carries the probes that time a tunnel's data. They take its route, and have no say in it.
 	Echoes
+	// Notices carries the parts of a long order to a gateway that it removes. Releases up to 724c1cf4 drop them.
+	Notices
 
 	// Channels is one more than the last.
 	Channels

@@ -20,14 +20,14 @@ const noticeEvery = 2 * time.Second
 // Until it knows, it passes packets between its phones and its subnets by a log that has stopped.
 type notices struct {
 	compose atomic.Pointer[func(wire.Key) []byte]
-	// limits holds one for each removed gateway that has called, or was a peer when it was removed.
+	recall  atomic.Pointer[func(wire.Key) bool]
+	// gateways holds those that were peers when they were removed.
+	gateways concurrent[wire.Key, bool]
+	// limits holds one for each removed device that has called, and may have been a gateway.
 	limits concurrent[wire.Key, *rate.Limiter]
 	// roster is that of the last view.
 	roster atomic.Pointer[roster.Roster]
-}
-
-func (n *notices) owe(gateway wire.Key) {
-	n.limits.LoadOrStore(gateway, rate.NewLimiter(rate.Every(noticeEvery), 1))
+	long   longNotices
 }
 
 // noteRemovedGateways follows a change of view. A roster remembers only its latest removals, so after a long one it cannot say who was a gateway.
@@ -43,7 +43,7 @@ func (m *Mux) noteRemovedGateways() {
 			continue
 		}
 		if _, removed := is.Removed(e.Key); removed && was.WasGateway(e.Key) {
-			m.notices.owe(e.Key)
+			m.notices.gateways.Store(e.Key, true)
 		}
 	}
 }
@@ -51,26 +51,45 @@ func (m *Mux) noteRemovedGateways() {
 // HandleRemoved sets what gives the order against a removed gateway that still calls. It may block, or return nil.
 func (m *Mux) HandleRemoved(compose func(gateway wire.Key) []byte) { m.notices.compose.Store(&compose) }
 
+// HandleForgotten sets what says whether a removed device was a gateway, once the roster has forgotten. It may block.
+func (m *Mux) HandleForgotten(wasGateway func(wire.Key) bool) { m.notices.recall.Store(&wasGateway) }
+
 // notify takes a sealed message from a barred key.
 func (m *Mux) notify(v *view.View, pkt packet.Packet, from route.Hop) {
-	compose := m.notices.compose.Load()
+	compose, recall := m.notices.compose.Load(), m.notices.recall.Load()
 	if compose == nil || len(pkt.Relays) > 0 {
 		return
 	}
+	gateway := m.notices.gateways.get(pkt.From) || v.Roster.WasGateway(pkt.From)
+	if _, remembered := v.Roster.Place(pkt.From); !gateway && (remembered || recall == nil) {
+		return
+	}
 	if m.notices.limits.get(pkt.From) == nil {
-		if !v.Roster.WasGateway(pkt.From) {
-			return
-		}
-		m.notices.owe(pkt.From)
+		m.notices.limits.LoadOrStore(pkt.From, rate.NewLimiter(rate.Every(noticeEvery), 1))
 	}
 	limit := m.notices.limits.get(pkt.From)
 	if p := m.pair(pkt.From); p == nil || limit.Tokens() < 1 || !p.Open(&pkt) || !limit.Allow() {
 		return
 	}
 	m.workers.Go(func() {
-		if body := (*compose)(pkt.From); body != nil {
-			notice := packet.Packet{Type: packet.Message, Channel: packet.Urgent, From: m.key, To: pkt.From, Body: append([]byte{packet.OrderKind}, body...)}
-			m.emit([]route.Send{{Hop: from, Limit: packet.SafeSize, Packet: notice}})
+		if gateway || (*recall)(pkt.From) {
+			m.sendNotice(pkt.From, from, (*compose)(pkt.From))
 		}
 	})
+}
+
+func (m *Mux) sendNotice(to wire.Key, hop route.Hop, body []byte) {
+	send := func(channel packet.Channel, body []byte) {
+		notice := packet.Packet{Type: packet.Message, Channel: channel, From: m.key, To: to, Body: body}
+		m.emit([]route.Send{{Hop: hop, Limit: packet.SafeSize, Packet: notice}})
+	}
+	switch {
+	case body == nil:
+	case len(body) < packet.MaxMessage:
+		send(packet.Urgent, append([]byte{packet.OrderKind}, body...))
+	default:
+		for _, part := range m.notices.long.nextParts(to, body) {
+			send(packet.Notices, wire.Encode(part))
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
@@ -70,6 +71,30 @@ func TestAGatewayIsToldThoughTheRosterHasForgottenItsPlace(t *testing.T) {
 		time.Sleep(time.Second)
 		if !toGateway.Load() || toLaptop.Load() {
 			t.Errorf("told the gateway: %v; told the laptop: %v", toGateway.Load(), toLaptop.Load())
+		}
+	})
+}
+
+func TestALongNoticeArrivesInParts(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		m, hub, gateway, laptop := trio(t, easy, easy)
+		v := *hub.view.Load()
+		v.Barred = map[wire.Key]struct{}{gateway.key: {}, laptop.key: {}}
+		v.Roster = roster.Empty() // which has forgotten their places, as has a hub that restarted
+		hub.view.Store(&v)
+		notice := bytes.Repeat(m.message(1001), 320)
+		hub.HandleRemoved(func(wire.Key) []byte { return notice })
+		hub.HandleForgotten(func(key wire.Key) bool { return key == gateway.key })
+		var atGateway, atLaptop atomic.Bool
+		gateway.HandleLongNotice(func(_ wire.Key, order []byte) { atGateway.Store(bytes.Equal(order, notice)) })
+		laptop.Handle(packet.Notices, func(wire.Key, []byte) { atLaptop.Store(true) })
+		for range 60 {
+			gateway.Try(hub.key, packet.Gossip, m.message(100), false)
+			laptop.Try(hub.key, packet.Gossip, m.message(100), false)
+			time.Sleep(time.Second / 2)
+		}
+		if !atGateway.Load() || atLaptop.Load() {
+			t.Errorf("told the gateway: %v; told the laptop: %v", atGateway.Load(), atLaptop.Load())
 		}
 	})
 }

@@ -1,0 +1,33 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+
+	"qmesh/internal/base/wire"
+)
+
+func TestAGatewayAmongAThousandCanReadItsNotice(t *testing.T) {
+	m := newMesh(t, 3, 4)
+	hub, removed := m.start(gateway(1)), m.start(gateway(2))
+	keys, _ := m.crowd()
+	keys = slices.SortedFunc(slices.Values(append(keys, removed.key)), wire.Key.Compare)
+	hub.take(m.org.Removal(keys, m.org.Admins[:5]...))
+	notice, err := hub.Notice(removed.key)
+	if notice == nil {
+		t.Fatal("no notice: ", err)
+	}
+	if _ = removed.hear(hub.key, notice); !removed.view.IsBarred(removed.key) {
+		t.Error("the gateway does not know of its removal")
+	}
+}
+
+func TestTheLogShowsWhoWasEverAGateway(t *testing.T) {
+	m := newMesh(t, 3, 4)
+	hub := m.start(gateway(1))
+	for name, want := range map[string]bool{gateway(2): true, laptop(2, 1): false} {
+		if was, sure := hub.EverGateway(m.org.Key(name)); was != want || !sure {
+			t.Errorf("%s was a gateway: %v; sure: %v", name, was, sure)
+		}
+	}
+}
