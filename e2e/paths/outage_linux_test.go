@@ -17,8 +17,9 @@ func TestKernelAnOutageLeavesTheRoutersTableSmall(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	const hubs, devices = 10, 20
-	// The gateway and the three borders always looked. Any other device may be the one that can reach any hub, which takes an entry to find out.
-	const limit = 300 + (devices-4)*hubs
+	// The gateway and the three borders always looked. Any other device may be the one that can reach any hub, by UDP or on either
+	// TCP port, which takes an entry for each to find out.
+	const limit = 300 + (devices-4)*hubs*3
 	outage := time.Minute
 	if os.Getenv("QMESH_LONG") != "" {
 		outage = 150 * time.Second

@@ -10,4 +10,4 @@
 
 **Test.** `TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas`, which now holds UDP to 30 s.
 
-**Still open.** A way that passes only TCP, and sites past 1,600 pairs. [The manual](../../docs/design/links.md#the-bound) has the arithmetic.
+**Still open.** Sites past 1,600 pairs. A way that passes only TCP [was mended later](lone-way-out-by-tcp-is-found-late.md).

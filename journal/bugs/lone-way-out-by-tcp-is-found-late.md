@@ -7,5 +7,8 @@
 - **Cost.** By arithmetic, about 70 kbit/s more from a large site while it is lost, and 25 short NAT entries a second for each of a hub's ports.
 - **Wrong turn.** Dialling from the first silence failed `TestLargeSitesAreIdleSoonAfterTheyStart`: hubs that stalled for 20 s drew the dials. A hub must now have been silent for 24 s.
 - **Undone.** That rate met 30 s up to 400 pairs of a device and a hub, and gave about 50 s with 70 devices and 14 hubs. But the NAT entries are not short: a router keeps each for 2 minutes. `TestKernelAnOutageLeavesTheRoutersTableSmall` counted 670 for 20 devices, against its limit of 460, and a site of 70 would add 3,000. So the rate is one try in 8 s again.
-- **Still open.** Reusing one source port for each hub saves nothing, since dials already do. That test's router holds 392 entries today, and trying each pair on just one TCP port would add 160. So 30 s and the limit of 460 exclude each other.
-- **Tests.** `TestKnownIssueOneDevicesWayToOneHubIsFoundLate` and `TestAHubThatAnswersByUDPIsNotDialledByALostSite` in `internal/network/overlay`.
+- **No design meets both.** Only a packet from that laptop to that port reveals the way, and the router keeps an entry for each. Dials already reuse their source ports. A reset would clear the entry, but no system sends one for an unanswered dial, and Windows allows no raw TCP. Trying only port 443 still needs 552 entries. So the 30 s, which are the customer's, won over the limit, which was ours.
+- **Fix.** Each unanswered look is followed by a knock: a dial that ends before the kernel would repeat it. The borders tell their LAN which hubs take no connection, and the others knock only there, so a stalled hub draws none and nobody need wait 24 s. A site that is not lost does the same for hubs that are cut off, and tries several at the full pace.
+- **Cost of the fix.** That test's router holds 674 entries, where it held 392. Its limit now allows each pair three entries, which makes 780. By arithmetic, a lost site of 70 with 14 hubs holds 3,000 and sends 110 kbit/s, and a dead hub costs a site twice the bytes. Three tests of the rate of looks now allow one knock after each.
+- **Still open.** [Three slow cases](../../docs/design/links.md#the-bound).
+- **Tests.** `TestOneLaptopsWayToOneHubIsFoundInTime` and `TestNobodyKnocksAtAStalledHub` in `internal/network/overlay`. The simulator now fails a late order on these routes.

@@ -44,6 +44,8 @@ type Port interface {
 	Send(to wire.Key, channel packet.Channel, body []byte)
 	SendEach(to []wire.Key, channel packet.Channel, body []byte)
 	Try(to wire.Key, channel packet.Channel, body []byte, wide bool)
+	Knock(to wire.Key, channel packet.Channel, body []byte)
+	HandleAccepted(f func(peer wire.Key, mayBePeer bool))
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
 	SetLinks(directory.Links)
@@ -123,6 +125,9 @@ func (m *Mesh) Start() error {
 		return err
 	}
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
+	m.cfg.Port.HandleAccepted(func(hub wire.Key, mayBeHub bool) {
+		m.step(func(n *overlay.Node, now time.Duration) { n.Accepted(now, hub, mayBeHub) })
+	})
 	m.survey()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -197,6 +202,8 @@ func (m *Mesh) transmit(sends []overlay.Send) {
 			continue
 		case first.Way == overlay.Routed:
 			m.cfg.Port.Send(first.To, packet.Urgent, body)
+		case first.Way == overlay.Knock:
+			m.cfg.Port.Knock(first.To, packet.Urgent, body)
 		default:
 			m.cfg.Port.Try(first.To, packet.Urgent, body, first.Way == overlay.Wide)
 		}

@@ -37,17 +37,14 @@ func Bound(c Case) time.Duration {
 	if c.Noticed {
 		notice = 0
 	}
+	if c.OnlyTCP && crowded(c.Neighbours, c.Hubs) { // a knock follows an unanswered look
+		fetch += timeout
+	}
 	switch {
 	case !c.Split && c.Busy:
 		return timing.BusyCheck + lateAfter*timeout + fetch
 	case !c.Split:
 		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
-	case crowded(c.Neighbours, c.Hubs) && c.OnlyTCP:
-		looks := looksPerDial(c.Neighbours, c.Hubs)
-		if !c.Noticed { // the first looks go by UDP alone
-			looks += 2
-		}
-		return notice + time.Duration(looks)*(crowdRound(c.Neighbours, c.Hubs)+timing.Round) + timeout + fetch
 	case crowded(c.Neighbours, c.Hubs) && roomy(c.Neighbours, c.Hubs):
 		return max(notice+timing.CrowdPass, timing.Pass+timing.CrowdPass) + fetch
 	case crowded(c.Neighbours, c.Hubs):

@@ -122,7 +122,11 @@ func (n *Node) ask(p *peer, way Way) {
 		m.Flags |= Busy
 	}
 	n.gaugeAsk(p.key)
-	n.send(p.key, m, n.allowed(p, way))
+	way = n.allowed(p, way)
+	if way == Wide {
+		n.noteDial(p)
+	}
+	n.send(p.key, m, way)
 }
 
 // allowed spares a hub that has no room for handshakes.
@@ -199,6 +203,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 	if p == nil {
 		return
 	}
+	if len(n.closedHubs) > 0 {
+		n.tellClosed(p)
+	}
 	if m.Flags&Busy != 0 && n.near(from) {
 		n.hurry()
 	}
@@ -266,5 +273,5 @@ func (n *Node) hear(p *peer) {
 	if p.silent && n.isHub[p.key] && !n.near(p.key) {
 		n.recover()
 	}
-	p.heard, p.silent, p.tries, p.dialAt = n.now, false, 0, pace.Never
+	p.heard, p.silent, p.tries, p.dialAt, p.door = n.now, false, 0, pace.Never, untriedDoor
 }

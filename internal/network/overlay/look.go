@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
 	"qmesh/internal/network/timing"
 )
 
@@ -19,9 +20,9 @@ import (
 //	watch         a border that is served, calm    those named          Pass                  if it is lost, or they are in doubt
 //	sweep         short, or a warned border        all                  Pass                  yes
 //	hunt          offline or stranded              all                  FirstPass to Pass     yes
-//	assist        any other that is served, calm   those its LAN names  Pass or more          at a small site
+//	assist        any other that is served, calm   those its LAN names  Pass or more          at a small site, or else by a knock
 //	rescue        enlisted, at a small site        those, or if lost    Pass                  yes
-//	rescueByUDP   the same, at a larger one          all                Pass                  the site makes one try in CrowdDial
+//	rescueByUDP   the same, at a larger one          all                Pass                  by a knock, and the site dials once in CrowdDial
 //	rescueInTurns the same, past its NAT's room                         the site makes one    likewise
 //	                                                                      try in CrowdLook
 type search uint8
@@ -52,7 +53,7 @@ func (n *Node) findSearch() search {
 		return watch
 	case n.alarm == calm:
 		return assist
-	case !crowded(n.neighbours, len(n.targets)):
+	case !n.inCrowd():
 		return rescue
 	case roomy(n.neighbours, len(n.targets)):
 		return rescueByUDP
@@ -122,6 +123,9 @@ func (n *Node) look() {
 		if n.search >= rescueByUDP {
 			n.dialInTurn(next)
 		}
+		if n.knocks() && next.dialAt == pace.Never {
+			next.door.knockAt = n.now + n.timeout(next)
+		}
 		n.lookedAt = n.now
 		n.wake(n.now)
 	}
@@ -138,7 +142,7 @@ func (n *Node) scatter(a, b *peer) int {
 func (n *Node) wayToLook(hub *peer) Way {
 	doubtful := n.lost || hub.silent || hub.named
 	switch {
-	case n.search == watch && (!doubtful || n.oneOfMany()), n.search >= assist && crowded(n.neighbours, len(n.targets)):
+	case n.search == watch && (!doubtful || n.oneOfMany()), n.search >= assist && n.inCrowd():
 		return Direct
 	}
 	return Wide
@@ -205,18 +209,21 @@ func (n *Node) oneOfMany() bool {
 
 func (n *Node) inLargeMesh() bool { return n.view.Roster.Len() > timing.LargeMesh }
 
-// leastGap keeps a site that is not lost to the pace of turns, if it has more than sparePairs.
+// leastGap keeps a site that is not lost to the pace of turns, if its NAT has no room for more. Over sparePairs are spread out, or they would fill its uplink.
 func (n *Node) leastGap(sought int) time.Duration {
 	const sparePairs = 150
-	if n.neighbours*sought <= sparePairs {
+	switch {
+	case n.neighbours*sought <= sparePairs:
 		return timing.LookGap
+	case roomy(n.neighbours, sought):
+		return timing.CrowdPass / time.Duration(max(sought, len(n.targets)))
 	}
 	return crowdGap(n.neighbours)
 }
 
 // While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each
 // pair of such a device and a hub takes entries in the site's NAT, and by TCP a handshake at the hub. Up to fewPairs look both
-// ways. More take turns by TCP, and more than mostPairs, which is what a NAT has room for, by UDP too.
+// ways. More only knock, and more than mostPairs, which is what a NAT has room for, take turns.
 // Hubs past countedHubs are left out, so that a small site would rather pass its budget than miss the Promise.
 const fewPairs, mostPairs, countedHubs = 60, 1600, 10
 

@@ -189,7 +189,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 		return true
 	}
 	most := (1 + borders) * 2 * int(while/timing.Pass+1) // for the two that are hubs
-	if n := w.count(while, func(from, to *device, s Send) bool { return looksFrom(20)(from, to, s) && !needed(from, to, s) }); n > most {
+	if n := w.count(while, butForKnocks(func(from, to *device, s Send) bool { return looksFrom(20)(from, to, s) && !needed(from, to, s) })); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
 	if want := (70 - 1 - borders) * 2; len(last) != want {
@@ -206,7 +206,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.pass(time.Minute)
 	const while = time.Minute
 	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
-	if n := w.count(while, looksFrom(20)); n > most {
+	if n := w.count(while, butForKnocks(looksFrom(20))); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
 	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.lost != inRegion(d) }); i >= 0 {
@@ -316,7 +316,6 @@ func TestHintsCountOnlyFromAHubOrFromMostOfADevicesNeighbours(t *testing.T) {
 	}
 }
 
-// By TCP the devices of a site take turns, so that may take longer than the promise.
 func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 	for name, c := range map[string]struct {
 		devices int
@@ -325,7 +324,7 @@ func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 		onlyTCP bool
 	}{
 		"one hub, from 12": {12, 1, false}, "one hub, from 70": {70, 1, false}, "one hub, from 110": {110, 1, false},
-		"one hub by TCP, from 12": {12, 1, true}, "every hub, from 110": {110, 14, false},
+		"one hub by TCP, from 12": {12, 1, true}, "one hub by TCP, from 110": {110, 1, true}, "every hub, from 110": {110, 14, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -334,15 +333,11 @@ func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 			order, laptop, opened := w.sites[0][0].sign(), w.plain(14), map[*device]bool{}
 			w.pass(time.Minute)
 			w.drops = func(from, to *device, s Send) bool {
-				opened[to] = opened[to] || from == laptop && to.site < c.open && (s.Way == Wide || !c.onlyTCP)
+				opened[to] = opened[to] || from == laptop && to.site < c.open && (s.Way >= Wide || !c.onlyTCP)
 				through := from == laptop && opened[to] || to == laptop && opened[from]
 				return (from.site == 14) != (to.site == 14) && !through
 			}
-			limit := Promise
-			if c.onlyTCP {
-				limit = Bound(Case{RTT: rtt, Split: true, Noticed: true, Neighbours: c.devices - 2, Hubs: 14, OnlyTCP: c.onlyTCP})
-			}
-			w.wantBarred(order, limit)
+			w.wantBarred(order, Promise)
 		})
 	}
 }
@@ -505,14 +500,14 @@ func TestBordersThatAllLieCostNoMoreThanBeingLost(t *testing.T) {
 	}
 }
 
-func TestALargeSiteThatIsNotLostTakesTurnsAtManyDeadHubs(t *testing.T) {
+func TestALargeSiteThatIsNotLostTriesEachOfManyDeadHubsOnceInAPass(t *testing.T) {
 	w := coOp(t)
 	for _, site := range w.sites[:5] {
 		site[0].off = true
 	}
 	w.pass(2 * time.Minute)
 	ordinary := func(from, to *device, s Send) bool { return !from.border && looksFrom(20)(from, to, s) }
-	if n, most := w.count(time.Minute, ordinary), int(70*(time.Minute/timing.LongestLook+1)); n == 0 || n > most {
+	if n, most := w.count(time.Minute, butForKnocks(ordinary)), int(70*5*(time.Minute/timing.Pass+1)); n == 0 || n > most {
 		t.Errorf("it sent %d datagrams, want 1 to %d", n, most)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	Answer
 	// Seek names servers that their hubs cannot reach. Releases up to 724c1cf4 ignore it.
 	Seek
+	// Closed tells a LAN, in Silent, which hubs take no connection from its borders. Those releases ignore it too.
+	Closed
 )
 
 func (k Kind) check() bool { return k == Ask || k == Answer }
@@ -93,7 +95,7 @@ func (m Message) Size() int {
 	if m.Kind.check() {
 		return checkSize + len(m.Silent)
 	}
-	return 1 + len(m.Order) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
+	return 1 + len(m.Order) + len(m.Silent) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
 }
 
 // Encode returns the datagram.
@@ -112,7 +114,7 @@ func (m Message) Encode() []byte {
 	for _, key := range m.Servers {
 		b = append(b, key[:]...)
 	}
-	return append(b, m.Order...)
+	return append(append(b, m.Silent...), m.Order...)
 }
 
 // Decode is the inverse of Encode. The result shares b's memory.
@@ -139,6 +141,8 @@ func Decode(b []byte) (Message, error) {
 		for key := range slices.Chunk(rest, len(wire.Key{})) {
 			m.Servers = append(m.Servers, wire.Key(key))
 		}
+	case m.Kind == Closed:
+		m.Silent = rest
 	default:
 		return Message{}, fmt.Errorf("%w: a datagram of kind %d and %d bytes", wire.ErrMalformed, m.Kind, len(b))
 	}

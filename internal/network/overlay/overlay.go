@@ -42,6 +42,8 @@ const (
 	Direct
 	// Wide is Direct, to each of its addresses and by TCP too.
 	Wide
+	// Knock is by TCP alone, and gives up within a round trip or so unless a connection is taken.
+	Knock
 )
 
 // A Send is a datagram for a peer's Receive.
@@ -149,6 +151,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.choose()
 	n.judge()
 	n.look()
+	n.mindDoors()
 	n.beginFlood()
 	n.callRoll()
 	n.mindServers()
@@ -207,6 +210,8 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 		n.consulted(from, m)
 	case m.Kind == Seek:
 		n.takeSeek(from, m.Servers)
+	case m.Kind == Closed:
+		n.takeClosed(from, m.Silent)
 	case n.view.Known(from):
 		n.offered(from, m)
 	}

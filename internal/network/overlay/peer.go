@@ -77,8 +77,10 @@ type peer struct {
 	// Until staleUntil, a neighbour that names it may just not have heard that it is back.
 	staleUntil time.Duration
 	// looks counts those by a device that is one of many, and dialAt is when TCP follows the last, or pace.Never.
-	looks  int
-	dialAt time.Duration
+	looks      int
+	dialAt     time.Duration
+	door       door
+	saysClosed closedList
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
 	lost, lacking, flat, noGateway bool
@@ -137,7 +139,7 @@ func (n *Node) owes(p *peer, timeouts int) bool {
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, dialAt: pace.Never, behindAt: longAgo, bridgeUntil: longAgo}
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, dialAt: pace.Never, door: untriedDoor, behindAt: longAgo, bridgeUntil: longAgo}
 		p.heard, p.askedAt, p.answerTo, p.tradedAt, p.followedAt, p.visitUntil = longAgo, longAgo, longAgo, longAgo, longAgo, longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p

@@ -32,6 +32,8 @@ type naming struct {
 	// silentHubs is Message.Silent. It has held some since namedAt.
 	silentHubs []byte
 	namedAt    time.Duration
+	// closedHubs is the last Closed that it sent.
+	closedHubs []byte
 	// The followers have yet to hear of a change in what its checks say if unannounced is set.
 	unannounced bool
 	announcedAt time.Duration
@@ -88,7 +90,7 @@ func (n *Node) announce() {
 }
 
 // findSilentHubs returns the hubs that this device's followers should look for.
-func (n *Node) findSilentHubs() (set []byte) {
+func (n *Node) findSilentHubs() []byte {
 	var names func(p *peer) bool
 	switch lower := n.lowerSources(); {
 	case n.hub(), n.scant():
@@ -103,7 +105,12 @@ func (n *Node) findSilentHubs() (set []byte) {
 	default:
 		return nil
 	}
-	for _, p := range lists.Filter(n.targets, names) {
+	return n.setOf(lists.Filter(n.targets, names))
+}
+
+// setOf returns some hubs as a set like Message.Silent.
+func (n *Node) setOf(hubs []*peer) (set []byte) {
+	for _, p := range hubs {
 		if i, ok := n.view.Roster.Authority().VoucherIndex(p.key); ok {
 			set = append(set, make([]byte, max(0, i/8+1-len(set)))...)
 			set[i/8] |= 1 << (i % 8)

@@ -42,8 +42,26 @@ func (s *streamedOrder) take(now time.Duration, hop Hop, body []byte) bool {
 	return true
 }
 
+// Knock is like a wide Try, but goes by TCP alone. At a port that does not answer, it costs a single packet.
+func (n *Node) Knock(now time.Duration, to wire.Key, channel packet.Channel, body []byte) {
+	n.begin(now)
+	p := n.peer(to)
+	if p == nil {
+		n.drop(ErrNoRoute)
+		return
+	}
+	message, rtt := n.message(p, channel, body), time.Duration(max(p.rtt, n.self.rtt))
+	for _, r := range n.dialWithin(p, &message, min(max(timing.Knock, rtt*4/3), timing.Dial)) {
+		n.write(p, r.Hop, message)
+	}
+}
+
 // dial returns the connection to an open peer, if there is one. If not, or if it is silent, it races all the peer's ports.
 func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
+	return n.dialWithin(p, first, timing.Dial)
+}
+
+func (n *Node) dialWithin(p *peer, first *packet.Packet, within time.Duration) (connected []path) {
 	if n.loopback || !n.dir.Open(p.key) {
 		return nil
 	}
@@ -61,7 +79,7 @@ func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 		d := n.findDial(Hop{Addr: place.Addr})
 		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
 			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
-			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name})
+			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name, Within: within})
 		}
 		if d != nil && d.key == p.key && first != nil {
 			d.first = new(*first)

@@ -242,6 +242,11 @@ func (m *Mux) Try(to wire.Key, channel packet.Channel, body []byte, wide bool) {
 	m.stepToSend(channel, body, func(now time.Duration) { m.node.Try(now, to, channel, body, wide) })
 }
 
+// Knock is route.Node's.
+func (m *Mux) Knock(to wire.Key, channel packet.Channel, body []byte) {
+	m.stepToSend(channel, body, func(now time.Duration) { m.node.Knock(now, to, channel, body) })
+}
+
 // SetLinks is route.Node's.
 func (m *Mux) SetLinks(links route.Links) {
 	m.links.Store(&links)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/route"
 	"qmesh/internal/network/timing"
@@ -18,9 +19,10 @@ import (
 type streams struct {
 	open concurrent[uint64, *stream]
 	// cancels ends each connection, and each dial.
-	cancels  concurrent[route.Hop, *context.CancelFunc]
-	serial   atomic.Uint64
-	accepted places
+	cancels    concurrent[route.Hop, *context.CancelFunc]
+	serial     atomic.Uint64
+	accepted   places
+	onAccepted atomic.Pointer[func(wire.Key, bool)]
 }
 
 func (all *streams) send(to route.Hop, packets ...[]byte) {
@@ -130,12 +132,13 @@ func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
 }
 
 func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(dialling, timing.Dial)
+	ctx, cancel := context.WithTimeout(dialling, d.Within)
 	defer cancel()
 	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
 	if err != nil {
 		return nil, err
 	}
+	m.noteAccepted(d.Key, true)
 	conf := m.tls.Clone()
 	conf.ServerName = d.Name
 	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
@@ -144,9 +147,21 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
+		if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS || errors.Is(err, errWrongKey) {
+			m.noteAccepted(d.Key, false)
+		}
 		return nil, err
 	}
 	return conn, nil
+}
+
+// HandleAccepted has f told of each dial that is taken, before its handshake, and again with false if that shows some other machine.
+func (m *Mux) HandleAccepted(f func(peer wire.Key, mayBePeer bool)) { m.streams.onAccepted.Store(&f) }
+
+func (m *Mux) noteAccepted(peer wire.Key, mayBePeer bool) {
+	if f := m.streams.onAccepted.Load(); f != nil {
+		(*f)(peer, mayBePeer)
+	}
 }
 
 // serve runs a connection to its end.

@@ -145,7 +145,11 @@ type firstHop struct {
 func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc) firstHop {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience, giveUp := context.WithTimeout(ctx, proxyHeadStart)
+	headStart := proxyHeadStart
+	if deadline, ok := ctx.Deadline(); ok { // a knock's is short
+		headStart = min(headStart, time.Until(deadline)/2)
+	}
+	patience, giveUp := context.WithTimeout(ctx, headStart)
 	defer giveUp()
 	var direct net.Conn
 	var dialling sync.WaitGroup

@@ -11,10 +11,7 @@ import (
 // promised is the longest that an order may take by any route of the Offered kind.
 const promised = 30 * time.Second
 
-// smallSite is the most devices of which each must be found by TCP too.
-const smallSite = 9
-
-// promisedPairs is how many pairs of a device and a hub a site may have, and a Scarce route by UDP still be held to that.
+// promisedPairs is how many pairs of a device and a hub a site may have, and a Scarce route still be held to that.
 const promisedPairs = 110 * 14
 
 // A Kind says how hard a route is to find. A route is a chain of honest, running devices in
@@ -35,12 +32,11 @@ const (
 	// Offered steps are opened by a device that is not outside, to an advertised voucher that is.
 	// The opener has an uplink to itself, or its whole site can take the same step.
 	Offered
-	// Single steps are the same, but only some devices of that site can take them, and they pass UDP or the site is small.
+	// Single steps are the same, but only some devices of that site can take them.
 	Single
 	// Scarce steps are Private ones that the design has to try more slowly, since their site has so many devices and hubs to pair.
 	Scarce
-	// Hidden steps are the rest: a hole by TCP for one device of a larger site that lacks nothing, or a
-	// step to a device that advertises no address. They are counted, and have no bound.
+	// Hidden steps lead to a device that advertises no address. They are counted, and have no bound.
 	Hidden
 
 	kinds
@@ -183,10 +179,7 @@ func kindOfStep(opener, hub *Seat, lan []*Seat) Kind {
 	case opener.outside:
 		return Searched
 	case hub.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
-		if opener.Host.Ways(hub.Host).UDP || len(lan) <= smallSite {
-			return Single
-		}
-		return Hidden
+		return Single
 	case hub.outside:
 		return Offered
 	case opener.tethered() && slices.ContainsFunc(lan, func(s *Seat) bool { return s.outside && !s.tethered() }):
@@ -244,7 +237,7 @@ func (w *world) newDebt(c Case) debt {
 	case Scarce:
 		c.Neighbours, c.Hubs, c.OnlyTCP = w.scarce.Neighbours, w.scarce.Hubs, w.scarce.OnlyTCP
 		d.limit = w.Design.Bound(c)
-		if fits := c.Neighbours*c.Hubs <= promisedPairs; fits && !c.OnlyTCP {
+		if c.Neighbours*c.Hubs <= promisedPairs {
 			d.limit = min(promised, d.limit)
 		}
 	default:

@@ -56,8 +56,9 @@ func (d *stack) tracePacket(verb string, hop route.Hop, p *datagram) {
 type stream struct {
 	conn *simnet.Conn
 	hop  route.Hop
-	// key is whom it was dialled for.
-	key wire.Key
+	// key is whom it was dialled for, at dialledAt.
+	key       wire.Key
+	dialledAt time.Duration
 	// until is when it is given up: for a slow dial or handshake, for want of a claim, or for silence.
 	until time.Duration
 	// greeting is set once TLS has been given time of its own.
@@ -170,7 +171,9 @@ func (d *stack) Receive(p simnet.Packet) {
 
 func (d *stack) openStream(dial route.Dial) {
 	d.Trace("dials %v", dial.Addr)
-	d.add(&stream{conn: d.Host.Dial(dial.Addr), hop: route.Hop{Addr: dial.Addr}, key: dial.Key, until: d.now() + timing.Dial})
+	s := &stream{conn: d.Host.Dial(dial.Addr), hop: route.Hop{Addr: dial.Addr}, key: dial.Key, until: d.now() + dial.Within, dialledAt: d.now()}
+	s.conn.OnAnswer = func() { d.overlay.Accepted(d.now(), dial.Key, true) }
+	d.add(s)
 }
 
 // claim notes the connections on which a peer has proved itself.
@@ -226,7 +229,7 @@ func (d *stack) tendStreams() {
 	d.streamsAt = simnet.Never
 	for _, s := range slices.Clone(d.open) {
 		if s.until <= d.now() && s.hop.Stream == 0 && s.conn.Answered() && !s.greeting {
-			s.greeting, s.until = true, d.now()+timing.Claim-timing.Dial
+			s.greeting, s.until = true, s.dialledAt+timing.Claim
 		}
 		if s.until <= d.now() {
 			d.end(s)

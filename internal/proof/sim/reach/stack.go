@@ -170,9 +170,12 @@ func (d *stack) serveOverlay(e overlay.Effects) {
 		if d.watched {
 			d.Trace("overlay sends %s to %s, way %d", describe(s.Message), d.Label(s.To), s.Way)
 		}
-		if s.Way == overlay.Routed {
+		switch s.Way {
+		case overlay.Routed:
 			d.routes.Send(d.now(), s.To, packet.Urgent, s.Message.Encode())
-		} else {
+		case overlay.Knock:
+			d.routes.Knock(d.now(), s.To, packet.Urgent, s.Message.Encode())
+		default:
 			d.routes.Try(d.now(), s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Wide)
 		}
 	}

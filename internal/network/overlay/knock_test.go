@@ -1,0 +1,85 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A loneWay leads from one laptop to one hub.
+type loneWay struct {
+	hubs, devices int
+	// hubCutOff has the hub's site cut off, and not the laptop's. Two more hubs are then dead.
+	hubCutOff, onlyTCP bool
+}
+
+// inTime opens the way just after the laptop has tried it, which is the worst moment, and reports whether an order crosses it within the Promise.
+func (c loneWay) inTime(t *testing.T) bool {
+	t.Parallel()
+	w := settled(t, c.hubs, append(slices.Repeat([]int{1}, c.hubs), c.devices)...)
+	laptop, hub, cut, late := w.plain(c.hubs), w.sites[0][0], c.hubs, w.plain(c.hubs)
+	if c.hubCutOff {
+		cut, late = 0, hub
+		w.sites[2][0].off, w.sites[3][0].off = true, true
+	}
+	tries := 0
+	w.drops = func(from, to *device, s Send) bool {
+		if fits := c.onlyTCP && s.Way >= Wide || !c.onlyTCP && s.Way == Direct; fits && from == laptop && to == hub {
+			tries++
+		}
+		through := tries > 1 && (from == laptop && to == hub || from == hub && to == laptop)
+		return (from.site == cut) != (to.site == cut) && !through
+	}
+	order := w.sites[1][0].sign()
+	for end := w.Now() + Promise; tries == 0; w.pass(rtt) {
+		if w.Now() > end {
+			return false
+		}
+	}
+	w.pass(Promise)
+	return late.v.IsBarred(order)
+}
+
+func TestOneLaptopsWayToOneHubIsFoundInTime(t *testing.T) {
+	for _, hubCutOff := range []bool{false, true} {
+		for _, onlyTCP := range []bool{false, true} {
+			c := loneWay{hubs: 14, devices: 70, hubCutOff: hubCutOff, onlyTCP: onlyTCP}
+			t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+				if !c.inTime(t) {
+					t.Error("the order came late")
+				}
+			})
+		}
+	}
+}
+
+func TestNobodyKnocksAtAStalledHub(t *testing.T) {
+	for name, portal := range map[string]bool{"its kernel takes the dials": false, "but a captive portal is no hub": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, 5, 1, 1, 1, 1, 1, 70)
+			w.drops = func(from, to *device, s Send) bool {
+				if s.Way >= Wide {
+					from.Accepted(w.Now(), to.key, true)
+					from.Accepted(w.Now(), to.key, !portal)
+				}
+				return from.site != to.site
+			}
+			if n := w.count(2*time.Minute, func(_, _ *device, s Send) bool { return s.Way == Knock }); n > 0 != portal {
+				t.Errorf("%d knocks", n)
+			}
+		})
+	}
+}
+
+// butForKnocks lets one knock follow each look that counts, and counts any other.
+func butForKnocks(counts func(from, to *device, s Send) bool) func(from, to *device, s Send) bool {
+	spent := map[[2]*device]bool{}
+	return func(from, to *device, s Send) bool {
+		pair := [2]*device{from, to}
+		follows := s.Way == Knock && !spent[pair] // the first look may have come before the count began
+		spent[pair] = s.Way != Direct
+		return !follows && counts(from, to, s)
+	}
+}
