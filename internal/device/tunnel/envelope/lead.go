@@ -59,6 +59,8 @@ type Site struct {
 	LANs int `cbor:"3,keyasint,omitempty"`
 	// Takeovers counts the times that it has taken the lead, and so may have called the phones.
 	Takeovers uint8 `cbor:"4,keyasint,omitempty"`
+	// Forwarded is true of a hub behind NAT.
+	Forwarded bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

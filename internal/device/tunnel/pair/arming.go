@@ -39,6 +39,8 @@ type arming struct {
 	// links are those that the machine has now. recognised is true while they show it to be at home.
 	links      []link
 	recognised bool
+	// onlyPhones is true while the phones' LAN is home's, and nothing answers on the routed ones.
+	onlyPhones bool
 	looked     time.Duration
 	// untold have just answered, and the partner has yet to hear of them. introduced are those that it has told of.
 	untold, introduced Landmarks
@@ -77,6 +79,13 @@ func (a *arming) verdict() (where whereabouts, proved bool) {
 		return home, a.proved != wire.Key{}
 	}
 	return away, false
+}
+
+// knowsOnlyPhones reports whether a member that is astray may lead all the same. The phones' keys keep their packets from any other clinic.
+func (a *arming) knowsOnlyPhones() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.where == home && a.onlyPhones
 }
 
 func (a *arming) astray(m members) bool {
@@ -168,18 +177,19 @@ func (a *arming) recognise(found lan, now time.Duration) bool {
 			known, strange = known || l.known, strange || !l.known && len(heard) > 0
 		}
 	}
+	a.onlyPhones = !known && !strange && routedTell && slices.ContainsFunc(a.links, func(l link) bool { return l.known && !routed(l) })
 	return known && !strange || len(a.landmarks) == 0 // with none, the saved verdict is all that there is
 }
 
 // check brings the verdict up to date. woke says that the daemon has started, or has stood still.
-func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.Duration) {
+func (a *arming) check(m members, found lan, partnerProves, woke bool, now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.move(a.where.among(m))
 	if woke || !slices.EqualFunc(a.links, found.links, func(l link, present Assigned) bool { return l.Assigned == present }) {
 		a.doubt(found.links, woke, now)
 	}
-	a.seekProof(m, found, partnerLeads)
+	a.seekProof(m, found, partnerProves)
 	a.recognised = a.recognise(found, now)
 	if now-a.looked >= lookEvery {
 		a.looked = now
@@ -189,9 +199,9 @@ func (a *arming) check(m members, found lan, partnerLeads, woke bool, now time.D
 }
 
 // seekProof asks on each LAN while the partner leads, and so is there. Only then does silence count.
-func (a *arming) seekProof(m members, found lan, partnerLeads bool) {
+func (a *arming) seekProof(m members, found lan, partnerProves bool) {
 	var guesses []onlink.Guess
-	if found.obstacle == "" && m.partner != nil && partnerLeads {
+	if found.obstacle == "" && m.partner != nil && partnerProves {
 		for _, b := range found.routedBerths(m.gateway) {
 			if a.proved != m.partner.Key || !a.linkAt(b.Own.Index, b.Own.Addr()).known {
 				guesses = append(guesses, guess(m, b))

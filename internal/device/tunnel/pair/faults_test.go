@@ -345,6 +345,20 @@ func TestOnlyAHubBehindAForwardedPortTakesTheLeadBack(t *testing.T) {
 	w.leads(w.first, 3)
 }
 
+func TestAStandbyThatIsTheHubTakesTheLeadUnlessItsGatewayIsOneToo(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.change(vouch(w.spare))
+	w.spare.advertised = true
+	w.boot(w.spare)
+	w.run(time.Minute)
+	w.leads(w.spare, 2)
+	w.first.advertised = true
+	w.boot(w.first)
+	w.run(5 * time.Minute)
+	w.leads(w.first, 3)
+}
+
 func TestAHubTakesTheLeadBackOnlyWithItsUplink(t *testing.T) {
 	w := newWorld(t)
 	w.change(vouch(w.first))
@@ -430,8 +444,7 @@ func TestANewStandbyIsAstrayBeforeItsSeatHasLookedAtTheLog(t *testing.T) {
 	}
 }
 
-func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing.T) {
-	w := newWorld(t)
+func (w *world) addPhonesLAN() {
 	w.change(roster.Change{Format: roster.MergeFormat})
 	w.first.second, w.spare.second = true, true
 	w.edit(roster.MemberEdit{
@@ -440,6 +453,31 @@ func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing
 	})
 	w.edit(roster.MemberEdit{Key: w.first.view.Self, Owner: new("nurse")})
 	w.run(5 * time.Second)
+}
+
+func TestAMemberWhoseRoutedLANIsSilentCarriesItsPhonesAndNoSubnet(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.addPhonesLAN()
+	w.spare.off = scanner
+	w.powerCut()
+	if !w.spare.holds || w.spare.seat.Mute() || !w.spare.seat.Astray() || w.spare.seat.Vouches() {
+		t.Errorf("with the scanner off, it has the address: %v, and its subnets are closed: %v", w.spare.holds, w.spare.seat.Astray())
+	}
+	w.spare.off, w.spare.elsewhere = netip.Addr{}, true
+	if w.run(5 * time.Second); w.spare.holds {
+		t.Error("it keeps the address among strangers")
+	}
+	w.spare.elsewhere = false
+	if w.run(5 * time.Second); !w.spare.holds || w.spare.seat.Astray() {
+		t.Error("it does not carry its subnet once the scanner answers")
+	}
+}
+
+func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing.T) {
+	w := newWorld(t)
+	w.addPhonesLAN()
 	if o := w.spare.orders(false, false); len(o.Berths) != 2 || !w.spare.seat.Report().Ready {
 		t.Errorf("the standby would take %v, and warns %q", o.Berths, w.spare.seat.Report().Warnings)
 	}

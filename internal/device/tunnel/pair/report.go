@@ -116,6 +116,8 @@ func (s *Seat) trouble(now time.Duration) string {
 		return "the failover service has only just started: if this lasts, keepalived keeps failing, and 'journalctl -u qmesh-failover' says why"
 	case s.lan.lacking != "":
 		return s.lan.lacking
+	case s.arming.knowsOnlyPhones():
+		return "no known machine answers on the routed LAN, so this one carries only the phones: switch one on, or run 'sudo qmesh failover --here' and restart the daemon"
 	case s.Astray() && s.partner != nil && s.standing.partner.Leads && s.told.Ready:
 		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
 	case s.Astray() && !s.standing.partner.Leads && (!s.standing.partnerHeard || !s.told.Ready):

@@ -235,16 +235,17 @@ func (s *Seat) tick() (seated bool) {
 	}
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
 	was := s.standing
-	s.arming.check(m, found, s.said.claim(now.Boot).Leads && !was.carries(), woke, now.Boot)
-	astray := s.publishAstray()
+	partnerProves := s.said.claim(now.Boot).Leads && !was.carries() && (s.told.Ready || !s.arming.knowsOnlyPhones())
+	s.arming.check(m, found, partnerProves, woke, now.Boot)
+	lost := s.publishAstray() && !s.arming.knowsOnlyPhones()
 	if woke || found.holds || !v.Leased(now) || !s.ready(now.Boot) {
 		s.unready = now.Boot
 	}
-	own := envelope.Claim{Leads: found.holds && !shutOut && !astray, For: now.Boot - s.tenure.since, Fit: s.fit(v, now), Used: s.tenure.used(now.Boot)}
+	own := envelope.Claim{Leads: found.holds && !shutOut && !lost, For: now.Boot - s.tenure.since, Fit: s.fit(v, now), Used: s.tenure.used(now.Boot)}
 	s.standing = standing{
 		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
 		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
-		own: own, able: !astray && !shutOut && found.obstacle == "", partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
+		own: own, able: !lost && !shutOut && found.obstacle == "", partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
 	}
 	if s.standing.unsure() {
 		s.doubted = now.Boot
@@ -299,7 +300,9 @@ func (s *Seat) soleVoucher(v *view.View) bool {
 }
 
 // whole reports whether this machine could carry every LAN.
-func (s *Seat) whole() bool { return s.lan.lacking == "" && s.forwards }
+func (s *Seat) whole() bool {
+	return s.lan.lacking == "" && s.forwards && !s.arming.knowsOnlyPhones()
+}
 
 // outdone reports whether the partner has been on more of the routed LANs for longer than a new route takes to reach both.
 func (s *Seat) outdone() bool { return s.ticked-s.level >= silentAfter }
@@ -321,9 +324,13 @@ func (s *Seat) needsLead(now time.Duration) bool {
 
 // hiddenAside reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
 func (s *Seat) hiddenAside() bool {
-	forwarded := s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
 	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
-	return forwarded && !cutOff && !s.standing.standby
+	defers := s.standing.standby && s.told.Site.Forwarded
+	return s.forwarded() && !cutOff && !defers
+}
+
+func (s *Seat) forwarded() bool {
+	return s.cfg.Advertised && !s.lan.public && s.cfg.View().IsVoucher(s.self.Key)
 }
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
@@ -435,7 +442,7 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
-	site.ReachesHub, site.LANs, site.Takeovers = s.reachesHub, s.lan.count(), s.takeovers
+	site.ReachesHub, site.LANs, site.Takeovers, site.Forwarded = s.reachesHub, s.lan.count(), s.takeovers, s.forwarded()
 	if room {
 		site.Neighbours = s.arming.introductions()
 	}
