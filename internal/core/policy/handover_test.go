@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -87,5 +88,35 @@ func TestNoRangeTakesASubnetThatHalfAHandoverClosed(t *testing.T) {
 	org, _ := halfAHandover(4, subnet)
 	if err := org.Head.Roster.CheckReopening(roster.Change{Networks: []roster.NetworkEdit{{Range: subnet}}}); !errors.Is(err, roster.ErrTaken) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHandoverThatFailsAtALiveGatewayReleasesNothing(t *testing.T) {
+	subnet, wider := []netip.Prefix{netip.MustParsePrefix("192.168.6.0/24")}, []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}
+	for _, format := range []uint64{4, 5} {
+		for _, rival := range []string{"taken", "moved", "taken and removed"} {
+			org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 5)})
+			old, heir, self := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), org.Key("clinic-1-device-1")
+			org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: subnet}}}))
+			handover := org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: []roster.MemberEdit{{Key: old, DropRoutes: subnet}, {Key: heir, AddRoutes: wider}}})
+			first := roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}
+			switch rival {
+			case "moved":
+				first.Edit = []roster.MemberEdit{{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}}
+			case "taken and removed":
+				first.Remove = []wire.Key{old}
+			}
+			org.Append(org.Change(first))
+			if _, err := org.Head.Roster.Forecast().Then(handover); format == 4 {
+				if !errors.Is(err, roster.ErrOldFormat) {
+					t.Errorf("%s: in format 4 the tools say %v", rival, err)
+				}
+				continue
+			}
+			org.Append(handover)
+			if !slices.ContainsFunc(policy.NewLayout(org.Head.Roster, self).Claims, func(c policy.Claim) bool { return c.Hosts == subnet[0] }) {
+				t.Errorf("%s: the subnet is unguarded", rival)
+			}
+		}
 	}
 }

@@ -95,9 +95,11 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	if c.Seen > 0 || d.revised {
 		edit = d.editMember
 	}
+	handed := d.handedOver(c)
 	for i, e := range c.Edit {
 		d.note("device "+e.Key.Short(), Change{Edit: c.Edit[i : i+1]}, edit(e))
 	}
+	d.takeBack(handed)
 	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
 	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))
 	for _, desk := range c.Desks {
