@@ -19,9 +19,10 @@ type Memory struct {
 	Subnets []roster.Vacancy `json:"subnets,omitempty"`
 	// Used are the subnets that its plain addresses have ever led to, and Moved the phones
 	// that came to it from another clinic's gateway. They tell whose a connection of unknown age can be.
-	Used  []Use        `json:"used,omitempty"`
-	Moved []netip.Addr `json:"moved,omitempty"`
-	Since Since        `json:"since,omitzero"`
+	Used     []Use        `json:"used,omitempty"`
+	Moved    []netip.Addr `json:"moved,omitempty"`
+	Since    Since        `json:"since,omitzero"`
+	Releases Releases     `json:"releases,omitzero"`
 }
 
 // A Use is a clinic's subnet.
@@ -91,7 +92,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	l.recall(last)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
-		l.Memory.Subnets = memory.Subnets
+		l.Memory.Subnets, l.Memory.Releases = memory.Subnets, memory.Releases
 	} else if l.steady = reflect.DeepEqual(l.Memory, memory); !l.steady {
 		l.Memory.Since = l.Since()
 	}
@@ -130,11 +131,15 @@ func allClaims(r *roster.Roster, memory Memory) (claims []Claim) {
 	}
 	for _, v := range vacancies {
 		if len(v.Networks) > 0 {
-			gone := &roster.Member{Key: v.Gateway, Name: r.Label(v.Gateway), Networks: v.Networks, Tags: v.Tags}
-			claims = append(claims, Claim{End{gone, v.Subnet}, true})
+			claims = append(claims, Claim{standIn(r, v), true})
 		}
 	}
 	return claims
+}
+
+// standIn returns a vacancy's subnet, behind its gateway as that was.
+func standIn(r *roster.Roster, v roster.Vacancy) End {
+	return End{&roster.Member{Key: v.Gateway, Name: r.Label(v.Gateway), Networks: v.Networks, Tags: v.Tags}, v.Subnet}
 }
 
 // claim fills in Claims, Routes and Memory. A subnet stays claimed when a rule stops allowing
@@ -164,6 +169,7 @@ func (l *Layout) claim(o outlook, memory Memory) {
 			l.lookup.Insert(c.Hosts, entrance{c.Member, roster.Alias{Subnet: c.Hosts, Range: c.Hosts}})
 		}
 	}
+	l.doubtReleases(memory)
 	for _, subnet := range l.Subnets() {
 		l.Warnings = append(l.Warnings, l.contest.meaning(subnet).warnings(l.Roster)...)
 	}

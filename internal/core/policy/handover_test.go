@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -11,6 +12,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 func TestASubnetThatIsHandedToARemovedGatewayStaysClosedUntilItIsReleased(t *testing.T) {
@@ -52,10 +54,13 @@ func TestNeitherOfTwoFormerClinicsWithTheSameNumbersCanProveItsLAN(t *testing.T)
 }
 
 // halfAHandover hands a subnet to a gateway that has just been removed.
-func halfAHandover(format uint64, subnet netip.Prefix) (org *chaintest.Org, heir wire.Key) {
+func halfAHandover(format uint64, subnet netip.Prefix, routed ...func(*chaintest.Org)) (org *chaintest.Org, heir wire.Key) {
 	org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, roster.MaxPlaces+2)})
 	old, heir, routes := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-2"), []netip.Prefix{subnet}
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: routes}}}))
+	for _, see := range routed {
+		see(org)
+	}
 	handover := org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: []roster.MemberEdit{{Key: old, DropRoutes: routes}, {Key: heir, AddRoutes: routes}}})
 	org.Append(org.Change(roster.Change{Remove: []wire.Key{heir}}))
 	org.Append(handover)
@@ -91,22 +96,29 @@ func TestNoRangeTakesASubnetThatHalfAHandoverClosed(t *testing.T) {
 	}
 }
 
-func TestAHandoverThatFailsAtALiveGatewayReleasesNothing(t *testing.T) {
+// overtakenHandover returns a handover of 192.168.6.0/24 that a rival change has spoilt.
+func overtakenHandover(format uint64, rival string) (*chaintest.Org, roster.Change) {
 	subnet, wider := []netip.Prefix{netip.MustParsePrefix("192.168.6.0/24")}, []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 5)})
+	old, heir := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2")
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: subnet}}}))
+	handover := org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: []roster.MemberEdit{{Key: old, DropRoutes: subnet}, {Key: heir, AddRoutes: wider}}})
+	first := roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}
+	switch rival {
+	case "moved":
+		first.Edit = []roster.MemberEdit{{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}}
+	case "taken and removed":
+		first.Remove = []wire.Key{old}
+	}
+	org.Append(org.Change(first))
+	return org, handover
+}
+
+func TestAHandoverThatFailsAtALiveGatewayReleasesNothing(t *testing.T) {
 	for _, format := range []uint64{4, 5} {
 		for _, rival := range []string{"taken", "moved", "taken and removed"} {
-			org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 5)})
-			old, heir, self := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), org.Key("clinic-1-device-1")
-			org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: subnet}}}))
-			handover := org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: []roster.MemberEdit{{Key: old, DropRoutes: subnet}, {Key: heir, AddRoutes: wider}}})
-			first := roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}
-			switch rival {
-			case "moved":
-				first.Edit = []roster.MemberEdit{{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}}
-			case "taken and removed":
-				first.Remove = []wire.Key{old}
-			}
-			org.Append(org.Change(first))
+			org, handover := overtakenHandover(format, rival)
+			self, subnet := org.Key("clinic-1-device-1"), handover.Edit[0].DropRoutes
 			if _, err := org.Head.Roster.Forecast().Then(handover); format == 4 {
 				if !errors.Is(err, roster.ErrOldFormat) {
 					t.Errorf("%s: in format 4 the tools say %v", rival, err)
@@ -118,5 +130,40 @@ func TestAHandoverThatFailsAtALiveGatewayReleasesNothing(t *testing.T) {
 				t.Errorf("%s: the subnet is unguarded", rival)
 			}
 		}
+	}
+}
+
+// A laptop is restarted for each look at the log, and keeps only what it has saved.
+type laptop struct{ saved []byte }
+
+func (l *laptop) look(t *testing.T, org *chaintest.Org) *policy.Layout {
+	t.Helper()
+	var memory policy.Memory
+	if err := json.Unmarshal(l.saved, &memory); err != nil && l.saved != nil {
+		t.Fatal(err)
+	}
+	layout := memory.Gate().Layout(&view.View{Self: org.Key("clinic-1-device-1"), Roster: org.Head.Roster, Position: org.Head.Header.Position})
+	l.saved, _ = json.Marshal(layout.Memory)
+	return layout
+}
+
+func TestALaptopThatMissedHalfAHandoverAndManyRemovalsGoesOnGuarding(t *testing.T) {
+	subnet := netip.MustParsePrefix("192.168.7.0/24")
+	var off laptop
+	org, _ := halfAHandover(4, subnet, func(org *chaintest.Org) { off.look(t, org) })
+	forgetPlaces(org)
+	for i := range 3 {
+		if l := off.look(t, org); len(l.Claims) != 1 || !l.Former(subnet) || len(l.Routes) > 0 {
+			t.Fatalf("look %d: it claims %v and routes %v", i, l.Claims, l.Routes)
+		}
+	}
+	gateway, routes := org.Key("clinic-1-gateway"), []netip.Prefix{subnet}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, AddRoutes: routes}}}))
+	if l := off.look(t, org); len(l.Claims) != 1 || len(l.Routes) != 1 {
+		t.Errorf("routed again, it claims %v and routes %v", l.Claims, l.Routes)
+	}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, DropRoutes: routes}}}))
+	if l := off.look(t, org); len(l.Claims) > 0 {
+		t.Errorf("after a release that it saw, it claims %v", l.Claims)
 	}
 }
