@@ -42,7 +42,7 @@ type flow struct {
 	// session is set for a UDP flow that is noted. retell is when it is next noted.
 	session bool
 	retell  time.Duration
-	// carried is when it last had a packet of its own, at the earliest. A session that is known from a note may stay on file for longer than it admits replies.
+	// carried is when it last had a packet of its own, at the latest. A session that is known from a note may stay on file for longer than it admits replies.
 	carried time.Duration
 	// undated is set while a TCP connection waits for the date, without which its rule cannot be judged.
 	undated bool

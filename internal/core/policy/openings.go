@@ -15,7 +15,7 @@ type Opening struct {
 	// Holders are the members that had those addresses, and Alias is as in a flow.
 	Holders [2][4]byte
 	Alias   [4]byte
-	// Silent is how long it had been silent, in seconds.
+	// Silent is how long it had been silent, in seconds. For UDP it is how long it will surely have been after retellAfter, unless a later note comes.
 	Silent uint32
 	Stage  Stage
 }
@@ -37,7 +37,7 @@ const (
 	// dnsPort's sessions are not noted, since each is one question and its answer.
 	dnsPort = 53
 	// retellAfter shows a partner and the next gate, which see none of its datagrams, that a UDP session goes on.
-	retellAfter = otherIdle / 3
+	retellAfter = 10 * time.Second
 )
 
 func (f *flow) stage() Stage {
@@ -78,7 +78,11 @@ func (o Opening) tuple() tuple {
 func (f *flow) opening(key tuple, now time.Duration) Opening {
 	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Stage: f.stage()}
 	if f.session {
-		o.Silent = uint32(min(max(now-f.carried, 0), otherIdle) / time.Second)
+		last := f.carried
+		if now < f.retell {
+			last = f.retell
+		}
+		o.Silent = uint32(min(max(now+retellAfter-last, 0), otherIdle+retellAfter) / time.Second)
 	} else if f.open() {
 		o.Silent = uint32(max(tcpIdle-(f.expires-now), 0) / time.Second)
 	}
@@ -139,7 +143,7 @@ func (o Opening) flow(now time.Duration) *flow {
 		f.answered, f.closed = true, both
 	case unanswered:
 	case talking:
-		return &flow{opener: f.opener, other: f.other, alias: f.alias, expires: f.expires, session: true, carried: now - time.Duration(o.Silent)*time.Second}
+		return &flow{opener: f.opener, other: f.other, alias: f.alias, expires: f.expires + retellAfter, session: true, carried: now + retellAfter - time.Duration(o.Silent)*time.Second}
 	default:
 		return &flow{opener: f.opener} // it has expired
 	}

@@ -3,6 +3,8 @@ package policy
 import (
 	"testing"
 	"time"
+
+	"qmesh/internal/base/wire"
 )
 
 // session starts a UDP session from the laptop to the archive, at a gate that keeps notes.
@@ -88,4 +90,21 @@ func TestANoteThatWaitedForAPartnerReopensNoSession(t *testing.T) {
 	s.gate = NewGate()
 	s.gate.Resume(notes, false, s.now.Boot, func() {})
 	s.want(ErrNoRule, "", down)
+}
+
+func TestRepliesPassForTheWholeIdleTimeAtTheNextGate(t *testing.T) {
+	for _, talk := range []int{0, 9, 56} {
+		for silence, want := range map[time.Duration]wire.Refusal{otherIdle - time.Second: "", otherIdle + 10*time.Second: ErrNoRule} {
+			s, up, down := session(t, "any -> device:archive udp/5000")
+			for range talk {
+				s.now.Boot += time.Second
+				s.want("", "laptop", up)
+			}
+			notes, _ := s.gate.Notes(false, s.now.Boot)
+			s.gate = NewGate()
+			s.gate.Resume(notes, false, s.now.Boot-time.Duration(talk)*time.Second%retellAfter, func() {}) // as a partner got the last
+			s.now.Boot += silence
+			s.want(want, "", down)
+		}
+	}
 }
