@@ -7,4 +7,4 @@
 - **Cost.** An Android phone reaches private addresses only through the mesh. Phones need new settings to gain this.
 - **Test.** `TestACodeCoversLaterSubnetsAndItsGatewaysOwnAddress` in `internal/device/tunnel/phone`.
 - **What is left.** By the tester's reading of Apple's documents, an iPhone prefers its Wi-Fi's own subnet to any list. `wg-quick` prefers it to a wider block. No settings can change the first, so the guide says to use names. Neither app has been run.
-- **A later public subnet** also leaks. Any public address may be routed one day, and the app's list is fixed, so only a list of the whole internet is safe. The gateway would then have to carry all of a phone's traffic. Names and unique addresses lie in the mesh's ranges, and do not leak.
+- **A later public subnet** has [its own fix](phone-leaks-to-a-later-public-subnet.md).

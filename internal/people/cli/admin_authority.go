@@ -257,10 +257,11 @@ func (a *app) setCommand() *cobra.Command {
 	}
 	var network string
 	addresses := member("range SUBNET", "Propose the range from which later devices get addresses",
-		"100.80.0.0/16 --network clinic-a", func(value string) (roster.Change, error) {
+		"10.80.0.0/16 --network clinic-a", func(value string) (roster.Change, error) {
 			subnet, err := parseSubnet(value)
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})
+	phonesUpdatedFlag(addresses)
 	addresses.Flags().StringVar(&network, "network", "", "only for devices whose home is this `NET`work")
 	return family("set", "Propose a quorum, M, lease length, quarantine, panel, address range, DNS suffix or format", "",
 		member("quorum {K|default}", "Propose how many admins a change needs; always a majority", "6",

@@ -28,7 +28,7 @@ type tunnelled struct {
 
 func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	layout := policy.NewLayout(r, m.Key)
-	t := tunnelled{ranges: layout.Ranges, subnets: layout.Subnets()}
+	t := tunnelled{ranges: layout.Ranges, subnets: append(layout.Subnets(), o.Coming...)}
 	for _, claim := range layout.Claims {
 		t.subnets = append(t.subnets, claim.Hosts)
 	}
@@ -36,24 +36,12 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	for _, subnet := range t.subnets {
 		need[subnet] = 1
 	}
-	for _, router := range r.Routers() {
-		for _, route := range router.Routes {
-			if router.Key == m.Via {
-				need[route] = 2
-			}
-			if !o.OwnSubnets || router.Key == m.Via {
-				t.subnets = append(t.subnets, route)
-			}
-		}
+	gateway, _ := r.Place(m.Via)
+	for _, route := range gateway.Routes {
+		need[route], t.subnets = 2, append(t.subnets, route)
 	}
 	if !o.OwnSubnets {
-		t.ranges = nil
-		for _, pool := range r.Pools() {
-			t.ranges = append(t.ranges, pool.Range)
-		}
-		for _, v := range r.Closed() {
-			t.subnets = append(t.subnets, v.Subnet)
-		}
+		t.ranges, t.subnets = allRanges(r), append(t.subnets, allSubnets(r)...)
 	}
 	slices.SortFunc(t.subnets, func(a, b netip.Prefix) int {
 		return cmp.Or(need[b]-need[a], rarity(a)-rarity(b), netipx.ComparePrefix(a, b))
@@ -69,6 +57,43 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	outside, _ := netip.ParseAddr(o.DNS) // there may be none
 	t.blocks = without(privateBlocks, append(slices.Clip(needed), outside.Unmap()))
 	return t
+}
+
+// Unlisted returns a change's subnets and ranges that the settings made from r leave outside the tunnel.
+func Unlisted(r *roster.Roster, c roster.Change) []netip.Prefix {
+	var added []netip.Prefix
+	for _, m := range c.Add {
+		added = append(added, m.Routes...)
+	}
+	for _, e := range c.Edit {
+		added = append(added, e.AddRoutes...)
+	}
+	for _, e := range c.Networks {
+		added = append(added, e.Range)
+	}
+	var b netipx.IPSetBuilder
+	for _, p := range slices.Concat(privateBlocks, allRanges(r), allSubnets(r)) {
+		b.AddPrefix(p)
+	}
+	listed, _ := b.IPSet() // all are valid
+	return lists.Filter(added, func(p netip.Prefix) bool { return p.IsValid() && !listed.ContainsPrefix(p) })
+}
+
+func allRanges(r *roster.Roster) (ranges []netip.Prefix) {
+	for _, pool := range r.Pools() {
+		ranges = append(ranges, pool.Range)
+	}
+	return ranges
+}
+
+func allSubnets(r *roster.Roster) (subnets []netip.Prefix) {
+	for _, router := range r.Routers() {
+		subnets = append(subnets, router.Routes...)
+	}
+	for _, v := range r.Closed() {
+		subnets = append(subnets, v.Subnet)
+	}
+	return subnets
 }
 
 func addressesOf(endpoints []string) (addresses []netip.Addr) {

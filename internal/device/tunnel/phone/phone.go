@@ -76,6 +76,8 @@ type Options struct {
 	Hubs     []Hub
 	// OwnSubnets leaves out the private blocks, and the other clinics' addresses that no rule opens to the phone yet.
 	OwnSubnets bool
+	// Coming are subnets and ranges that the log does not have yet.
+	Coming []netip.Prefix
 	// Names has the phone ask its gateway for every name, provided that a hub or DNS can answer in the gateway's place.
 	Names bool
 	// DNS is the address of a resolver outside the mesh, or empty.
