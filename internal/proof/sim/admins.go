@@ -148,6 +148,7 @@ func (a *admin) want(s *signer.Session, p signer.Proposal) signer.Item {
 		a.w.say("%s's tool refuses a proposal: %v", a.name, err)
 		return item
 	}
+	a.w.oracle.noteRetirement(s.Ledger, item.Change())
 	a.accept(s, item)
 	return item
 }

@@ -36,7 +36,8 @@ type oracle struct {
 	taken   map[string][]chain.Ref
 	intentions
 	// signatures holds all that were ever made against each key and on each entry.
-	signatures map[[32]byte][]*signature
+	signatures  map[[32]byte][]*signature
+	retirements map[wire.Hash]retirement
 }
 
 // An entry is one that an admin has signed.
@@ -69,7 +70,7 @@ func (o *oracle) start(w *world) {
 	*o = oracle{
 		w: w, entries: map[wire.Hash]*entry{}, changes: map[wire.Hash]*change{}, condemned: map[wire.Key][]wire.Key{},
 		removedAt: map[wire.Key]time.Duration{}, commits: map[chain.Ballot][]wire.Key{}, secrets: map[wire.Hash][]wire.Key{},
-		intentions: newIntentions(), signatures: map[[32]byte][]*signature{},
+		intentions: newIntentions(), signatures: map[[32]byte][]*signature{}, retirements: map[wire.Hash]retirement{},
 	}
 	for i, n := range w.past {
 		e := &entry{Node: n, name: fmt.Sprint("E", i), roster: n.Roster}

@@ -80,48 +80,103 @@ func (w *world) accuse() {
 	}
 }
 
-// checkSuspended works out from the objects that a device holds whom it must have suspended.
-func (o *oracle) checkSuspended(n *node) {
-	l, r := n.ledger(), n.view.Roster
-	a, q := r.Authority(), r.Quarantine()
-	if !q.On() && len(n.view.Suspended) == 0 {
-		return
-	}
+// An accusation is an admin's signature against a key that it has not taken back.
+type accusation struct {
+	admin, key wire.Key
+	// rejected means that the words of today's admins show a quorum against it.
+	rejected bool
+}
+
+// accusations works them out from the objects that a ledger holds. It fails if a restored admin has said two things, since the rule for that is the ledger's own.
+func (o *oracle) accusations(l *chain.Ledger) (all []accusation, ok bool) {
 	last := map[opinion]chain.Withdrawal{}
 	for _, word := range l.Withdrawals() {
 		for _, key := range word.Keys {
 			if old, ok := last[opinion{word.Admin, key}]; !ok || old.Serial < word.Serial {
 				last[opinion{word.Admin, key}] = word
 			} else if old.Serial == word.Serial {
-				return // a restored admin has said two things, and the rule for that is the ledger's own
+				return nil, false
 			}
 		}
 	}
-	counts := map[wire.Key]int{}
-	for _, admin := range a.Admins {
-		if slices.Contains(l.Convicted(), admin.Key) && r.Format() >= 5 {
-			continue
-		}
-		var accused []wire.Key
-		for _, order := range filter(l.Orders(), func(order chain.Order) bool { return order.SignedBy(admin.Key) }) {
-			accused = append(accused, filter(order.Keys, func(key wire.Key) bool {
-				m, member := n.view.Member(key)
-				word, spoke := last[opinion{admin.Key, key}]
+	admins := l.Roster().Authority().Admins
+	for _, order := range l.Orders() {
+		for _, admin := range filter(admins, func(admin roster.Admin) bool { return order.SignedBy(admin.Key) }) {
+			for _, key := range order.Keys {
 				var against []chain.Withdrawal
-				for _, other := range a.Admins {
+				for _, other := range admins {
 					if word := last[opinion{other.Key, key}]; slices.Contains(word.Opposes, admin.Key) {
 						against = append(against, word)
 					}
 				}
-				released := o.wereAQuorum(against, admin.Key, l.Head()) || r.Released(roster.Release{Device: key, Signer: admin.Key})
-				if released && member {
-					o.w.seen["releases by a quorum"]++
+				if word, spoke := last[opinion{admin.Key, key}]; !spoke || word.Renews {
+					all = append(all, accusation{admin.Key, key, o.wereAQuorum(against, admin.Key, l.Head())})
 				}
-				return member && slices.Contains(m.Tags, suspectTag) && !a.IsVoucher(key) && (!spoke || word.Renews) && !released
-			})...)
+			}
 		}
-		accused = slices.Compact(slices.SortedFunc(slices.Values(accused), wire.Key.Compare))
-		for _, key := range accused[:min(len(accused), q.Most)] {
+	}
+	return all, true
+}
+
+// A retirement is what the oracle saw at the desk where one was proposed. The rejections must outlast it.
+type retirement struct {
+	accusations []accusation
+	known       bool
+}
+
+func (o *oracle) noteRetirement(l *chain.Ledger, c roster.Change) {
+	if len(c.DropAdmins) == 0 {
+		return
+	}
+	if _, noted := o.retirements[c.ID()]; noted || o.changes[c.ID()] != nil {
+		return
+	}
+	all, known := o.accusations(l)
+	o.retirements[c.ID()] = retirement{filter(all, func(a accusation) bool { return l.Roster().Format() >= 5 && l.Roster().Has(a.key) && !l.Barred(a.key) }), known}
+}
+
+// retiredBy joins the retirements up to an accepted entry.
+func (o *oracle) retiredBy(position uint64) retirement {
+	all := retirement{known: true}
+	for _, e := range o.chain[:position+1] {
+		for _, id := range e.IDs {
+			if r, retires := o.retirements[id]; retires {
+				all = retirement{append(all.accusations, r.accusations...), all.known && r.known}
+			}
+		}
+	}
+	return all
+}
+
+// checkSuspended works out whom a device must have suspended. It never reads the releases that the log holds.
+func (o *oracle) checkSuspended(n *node) {
+	l, r := n.ledger(), n.view.Roster
+	q := r.Quarantine()
+	if !q.On() && len(n.view.Suspended) == 0 {
+		return
+	}
+	all, known := o.accusations(l)
+	before := o.retiredBy(n.view.Position)
+	if !known || !before.known {
+		return
+	}
+	accused := map[wire.Key][]wire.Key{}
+	for _, a := range all {
+		m, member := n.view.Member(a.key)
+		switch {
+		case !member || slices.Contains(l.Convicted(), a.admin) && r.Format() >= 5:
+		case a.rejected:
+			o.w.seen["releases by a quorum"]++
+		case slices.Contains(before.accusations, accusation{a.admin, a.key, true}):
+			o.w.seen["runs in which a release outlasts a rejecter"] = 1
+		case slices.Contains(m.Tags, suspectTag) && !r.Authority().IsVoucher(a.key):
+			accused[a.admin] = append(accused[a.admin], a.key)
+		}
+	}
+	counts := map[wire.Key]int{}
+	for _, keys := range accused {
+		keys = slices.Compact(slices.SortedFunc(slices.Values(keys), wire.Key.Compare))
+		for _, key := range keys[:min(len(keys), q.Most)] {
 			counts[key]++
 		}
 	}
