@@ -109,7 +109,7 @@ func (s *Session) spent(item Item) bool {
 	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is reversed
 		return true
 	}
-	return s.overtaken(&c) || s.overruled(c) || !item.Settled() && s.losesARelease(c) != nil
+	return s.overtaken(&c) || s.overruled(c) || !item.Settled() && s.missesARelease(c)
 }
 
 // overtaken reports whether the owner approved c and then something that may
