@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -346,8 +347,18 @@ func (l *Ledger) obsolete(n *Node) error {
 		return !done && c.Base+Recent > l.head.Header.Position && l.unsettled(c)
 	}):
 		return nil
+	case l.head.Header.Format >= leaverFormat && slices.ContainsFunc(n.Changes, l.MissesASuccessor):
+		return nil
 	}
 	return fmt.Errorf("%w: entry %d: %w", wire.ErrOlder, n.Header.Position, errPassed)
+}
+
+// leaverFormat is the first format in which every device keeps an entry that MissesASuccessor.
+const leaverFormat = 5
+
+// MissesASuccessor reports whether a replacement has overtaken the recent removal of a leaver. That may be all that tells of the leaving.
+func (l *Ledger) MissesASuccessor(c roster.Change) bool {
+	return c.Base+Recent > l.head.Header.Position && len(removal.Outlived(l.Roster(), &c)) > 0
 }
 
 // review brings the held entries up to date with the accepted history.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"iter"
 	"slices"
 
 	"qmesh/internal/base/wire"
@@ -32,6 +33,18 @@ func (l *Ledger) Fate(change wire.Hash, base uint64, entry wire.Hash) Fate {
 		return Unknown
 	}
 	return Absent
+}
+
+// Lately yields the accepted entries that a Snapshot holds in any case, newest first.
+func (l *Ledger) Lately() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for position := range l.newest(lately) {
+			r, held := l.Record(position)
+			if !held || !yield(r.Entry) {
+				return
+			}
+		}
+	}
 }
 
 // unsettled reports whether the accepted log is not known to hold a change, or

@@ -1,6 +1,7 @@
 package removal
 
 import (
+	"bytes"
 	"strings"
 
 	"qmesh/internal/base/lists"
@@ -30,9 +31,23 @@ func LeaverReason(owner, more string) string {
 // IsLeaverReason reports whether a reason is a LeaverReason.
 func IsLeaverReason(reason string) bool { return strings.HasPrefix(reason, leaverPrefix) }
 
+// MayNameALeaver reports whether some encoded changes can hold a LeaverReason. It saves decoding them.
+func MayNameALeaver(encoded []byte) bool { return bytes.Contains(encoded, []byte(leaverPrefix)) }
+
 // SaysLeft reports whether a reason is a LeaverReason for a person.
 func SaysLeft(reason, owner string) bool {
 	return owner != "" && strings.HasPrefix(strings.ToLower(reason+"; "), strings.ToLower(leaverPrefix+owner+"; "))
+}
+
+// Outlived returns the keys in a leaver's removal whose successors that person still owns.
+func Outlived(r *roster.Roster, c *roster.Change) []wire.Key {
+	if !IsLeaverReason(c.Reason) || !c.OnlyRemoves() {
+		return nil
+	}
+	return lists.Filter(c.Remove, func(key wire.Key) bool {
+		heir, stays := r.Member(r.Holder(key))
+		return stays && heir.Key != key && SaysLeft(c.Reason, heir.Owner) && !r.IsGateway(heir)
+	})
 }
 
 // DelegatedReason returns the reason for a delegate's change. Its own may be empty.

@@ -13,7 +13,7 @@ import (
 )
 
 // A board adds to the view of a ledger what the planner needs: who can still
-// vote where, and which entries hold each change. It is the same for every admin.
+// vote where, and which entries hold each change. That is the same for every admin.
 type board struct {
 	*safety.View
 	names names
@@ -21,6 +21,8 @@ type board struct {
 	held  map[wire.Hash]*held
 	order []*held // by first appearance
 	inert map[*chain.Node]map[wire.Hash]bool
+	// recorded holds the approvals in the record, in a Session.
+	recorded []safety.Approval
 
 	// A long queue would make these cost its square if they were not remembered.
 	viability map[*chain.Node]bool

@@ -8,7 +8,6 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
-	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -161,20 +160,5 @@ func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
 	}
 	if !clinic.Barred(w.org.Key(texted)) {
 		t.Fatal("five of six no longer remove it: take this out of the known issues")
-	}
-}
-
-func TestALeaverStillKeepsAReplacementOfWhichNoSignersDeviceHadHeard(t *testing.T) {
-	w := newWorld(t, 5, 0)
-	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Owner: new("ann")}}}, 1, 2, 3)
-	desk, leaver := w.mesh.Clone(), w.remove(laptop)
-	leaver.Reason = removal.LeaverReason("ann", "")
-	w.land(w.replace(laptop, "heir"), 1, 2, 3)
-	for admin := 3; admin <= 5; admin++ {
-		_, _ = w.tryPropose(admin, desk, signer.Proposal{Change: leaver}) // admin3 signs only the order there
-	}
-	w.sync(desk)
-	if w.routine(1, 2, 3, 4, 5); !w.has("heir") || len(signer.Survey(w.mesh).Waiting) > 0 {
-		t.Fatal("the successor no longer stays unnoticed: take this out of the known issues")
 	}
 }

@@ -2,12 +2,15 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // outlastsALeaver refuses a change that gives a person a device, if the removal of
@@ -68,8 +71,8 @@ func (s *Session) Stragglers(items []Item) (more []Item, _ error) {
 	return more, nil
 }
 
-func (s *Session) missedBy(c roster.Change) (keys []wire.Key) {
-	if !c.OnlyRemoves() || !removal.IsLeaverReason(c.Reason) {
+func (s *Session) missedBy(c roster.Change) []wire.Key {
+	if !removesALeaver(&c) {
 		return nil
 	}
 	decided := lists.Map(lists.Filter(s.Beside(), Item.Settled), Item.Change)
@@ -77,13 +80,99 @@ func (s *Session) missedBy(c roster.Change) (keys []wire.Key) {
 	for _, saved := range savedSince(s.Ledger, s.Tip, c.Base) {
 		decided = append(decided, saved.Change)
 	}
-	for _, rival := range decided {
-		for _, given := range givenBy(after, rival, nil) {
-			m, stays := after.Member(given.Key)
-			if stays && removal.SaysLeft(c.Reason, m.Owner) && !after.IsGateway(m) {
+	return slices.DeleteFunc(s.keptDespite(c, decided, after), s.spared)
+}
+
+func removesALeaver(c *roster.Change) bool {
+	return removal.IsLeaverReason(c.Reason) && c.OnlyRemoves()
+}
+
+// keptDespite returns the devices that some changes have given a leaver, who still has them in a roster, and that the removal misses.
+func (b *board) keptDespite(c roster.Change, gifts []roster.Change, r *roster.Roster) (keys []wire.Key) {
+	for _, gift := range gifts {
+		for _, given := range givenBy(r, gift, nil) {
+			m, stays := r.Member(given.Key)
+			if stays && removal.SaysLeft(c.Reason, m.Owner) && !r.IsGateway(m) {
 				keys = append(keys, m.Key)
 			}
 		}
 	}
-	return lists.Filter(lists.Without(lists.SortedSet(keys), c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) && !s.spared(key) })
+	return slices.DeleteFunc(lists.Without(lists.SortedSet(keys), c.Remove), b.Ledger.Barred)
+}
+
+// A remnant is what a leaver still owns after a removal, and would not if its admins had known of each other's changes.
+type remnant struct {
+	of   *roster.Change
+	keys []wire.Key
+}
+
+// leftWithLeavers returns the removals of the remnants that no waiting item covers. Own holds one admin's approvals.
+func (b *board) leftWithLeavers(waiting []Item, own []safety.Approval) (items []Item) {
+	remnants := slices.Concat(b.loggedRemnants(), b.overtakenRemnants(own))
+	if len(remnants) == 0 {
+		return nil
+	}
+	shown := removedBy(waiting)
+	for _, r := range remnants {
+		keys := lists.Filter(lists.SortedSet(r.keys), func(key wire.Key) bool { return !shown[key] && !b.Ledger.Barred(key) && !b.cleared(key) })
+		if len(keys) == 0 {
+			continue
+		}
+		c := roster.Change{Base: b.Head.Header.Position, Remove: keys, Reason: r.of.Reason}
+		item := newItem(b.Tip.Roster, false, name(&c, c.ID()))
+		item.orderOnly = true
+		item.say("The removal %s of a leaver's devices missed what that person was given meanwhile.", ID(r.of).Short())
+		items = append(items, item)
+		maps.Copy(shown, lists.Set(keys))
+	}
+	return items
+}
+
+// cleared reports whether a quorum has said no to the removal of a key, even if it has approved a replacement since.
+func (b *board) cleared(key wire.Key) bool {
+	noes := lists.Filter(b.Ledger.WithdrawalsFor(key), func(w chain.Withdrawal) bool { return !w.Renews || len(w.Opposes) > 0 })
+	return len(noes) >= b.Head.Roster.Authority().K
+}
+
+// overtakenRemnants returns those of the removals that will never be logged, since replacements have removed all their keys.
+func (b *board) overtakenRemnants(own []safety.Approval) (remnants []remnant) {
+	note := func(c *roster.Change) {
+		if keys := slices.DeleteFunc(removal.Outlived(b.Tip.Roster, c), b.cleared); len(keys) > 0 && safety.Repeats(b.Tip.Roster, c) {
+			remnants = append(remnants, remnant{c, lists.Map(keys, b.Tip.Roster.Holder)})
+		}
+	}
+	for i := range own {
+		note(&own[i].Change)
+	}
+	for _, h := range b.order {
+		if removesALeaver(h.Change) && len(b.Backers(h.Change, h.id)) > 0 {
+			note(h.Change)
+		}
+	}
+	return remnants
+}
+
+// loggedRemnants returns those of the removals in the saved entries that every tool is given.
+func (b *board) loggedRemnants() (remnants []remnant) {
+	entries := slices.AppendSeq(lists.Map(b.Ancestry(b.Tip), func(n *chain.Node) chain.Entry { return n.Entry }), b.Ledger.Lately())
+	if !slices.ContainsFunc(entries, func(e chain.Entry) bool { return removal.MayNameALeaver(e.Body) }) {
+		return nil
+	}
+	var gifts []roster.Change
+	var positions []uint64
+	for _, e := range entries {
+		body, _ := e.Open() // the ledger opened it before taking it
+		for _, c := range body.Changes {
+			if removesALeaver(&c) && !lists.Every(c.Remove, b.cleared) {
+				remnants, positions = append(remnants, remnant{of: &c}), append(positions, e.Header.Position)
+			} else if len(c.Add)+len(c.Edit) > 0 {
+				gifts = append(gifts, c)
+			}
+		}
+	}
+	for i, r := range remnants {
+		unaware := lists.Filter(gifts, func(gift roster.Change) bool { return gift.Base < positions[i] })
+		remnants[i].keys = b.keptDespite(*r.of, unaware, b.Tip.Roster)
+	}
+	return remnants
 }

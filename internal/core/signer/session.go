@@ -102,6 +102,7 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look() {
 	s.board, s.approvals = read(s.rules.View, s.names), nil
+	s.recorded = s.Record.Approved
 	s.forgetAdvice()
 	for id, a := range s.rules.Approvals() {
 		s.approvals = append(s.approvals, s.names.of(new(a.Change), id))

@@ -225,6 +225,9 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		item.orderOnly = true
 		put(item)
 	}
+	for _, item := range b.leftWithLeavers(items, b.recorded) {
+		put(item)
+	}
 	for _, n := range b.Nodes {
 		for _, key := range lists.Among(n.Header.Convicts, b.Ledger.Convicted()) {
 			if id := b.Ledger.PardonID(key); slices.Contains(b.Ledger.Pardons(n), id) && (n.Saved || b.backsPardon(n, id)) {

@@ -77,8 +77,11 @@ func (s *Signer) readConsent() {
 	s.approved, s.unwanted = make(map[wire.Hash]*Approval, len(s.ids)), map[wire.Key]bool{}
 	s.wantsReseat = false
 	for i, id := range s.ids {
-		// A change older than the history in hand may have landed unseen, and must not land twice.
 		a := &s.Record.Approved[i]
+		if Repeats(s.Head.Roster, &a.Change) {
+			continue
+		}
+		// A change older than the history in hand may have landed unseen, and must not land twice.
 		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.TurnedDown(id)
 		if open || a.Change.OnlyRemoves() {
 			s.approved[id], s.wantsReseat = a, s.wantsReseat || a.Reseat

@@ -262,11 +262,13 @@ func (r *Record) forget(l *chain.Ledger) {
 	}
 	r.Approved = lists.Filter(r.Approved, func(a Approval) bool {
 		c, id := &a.Change, a.Change.ID()
-		logged := c.OnlyRemoves() && Removed(head.Roster, c.Remove...)
+		if Repeats(head.Roster, c) {
+			return l.MissesASuccessor(*c)
+		}
 		fate := l.Fate(id, c.Base, head.Hash)
 		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
 		outvoted := a.Reseat && Outvoted(l, c)
-		return !logged && !untraceable && fate != chain.Landed && !outvoted
+		return !untraceable && fate != chain.Landed && !outvoted
 	})
 	if !slices.ContainsFunc(r.Approved, func(a Approval) bool { return a.Change.TouchesAdmins() }) {
 		r.Foreseen = nil
