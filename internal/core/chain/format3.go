@@ -52,6 +52,22 @@ func (l *Ledger) tallyOrder(n *Node) {
 	}))
 }
 
+// renewedIn returns the signatures in a bundle that may supersede those in its votes, and so must be read first. The older ones could
+// otherwise make up a quorum that the sender knows to be withdrawn. It returns none if the bundle may change who judges them.
+func (l *Ledger) renewedIn(b *Bundle) (orders []Order) {
+	seals := len(b.Seals) > 0 || slices.ContainsFunc(b.Records, func(r Record) bool { return r.Seal != nil })
+	if len(b.Records) == 0 || seals || l.Empty() || l.certifies() || l.head.Header.Position < b.Under {
+		return nil
+	}
+	for _, o := range b.Orders {
+		o.Sigs = lists.Filter(o.Sigs, func(s Signature) bool { return s.Heard.Of(s.Admin) > 0 })
+		if len(o.Sigs) > 0 {
+			orders = append(orders, o)
+		}
+	}
+	return orders
+}
+
 // addComplete takes the signatures by which some orders are a quorum by themselves, whether they stand or
 // not and whatever the quotas, and reports whether there were any. addOrder names what is wrong with a bad one.
 func (l *Ledger) addComplete(b Bundle) bool {

@@ -186,6 +186,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	early, late := l.partWords(b.unwrapped())
 	each(v, early, l.addWithdrawal)
 	b.Removals = l.addRemovals(b.Removals, v)
+	each(v, l.renewedIn(&b), l.addOrder)
 	for i := range b.Records {
 		if !v.hopeless() {
 			v.note(l.addRecord(&b.Records[i]))

@@ -152,3 +152,23 @@ func TestNoChangeIsSaidToWaitBehindOneThatNobodyBacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderOfWhatWaitsCountsNoSupersededSignatureInAVote(t *testing.T) {
+	for _, format := range []uint64{3, 4, 5} {
+		w := newWorldIn(t, format, 5, 0)
+		second, key := w.mesh.Clone(), w.org.Key(texted)
+		id := w.propose(1, w.mesh, w.remove(texted))
+		w.propose(2, second, w.remove(texted))
+		w.reject(id, 1, 2)
+		w.signAgainst(w.mesh, 1)
+		w.approve(second, id, 3)
+		_, _ = second.Add(chain.Bundle{Orders: w.mesh.Orders()}) // the words are still on their way
+		_, _ = second.Add(chain.Bundle{Records: w.mesh.Pending().Records})
+		peer := w.org.Ledger()
+		_, _ = peer.Add(second.Pending())
+		tool, err := chain.Load(second.Snapshot(), second.Scope().Scheme)
+		if w.must(err); second.Barred(key) || tool.Barred(key) || peer.Barred(key) {
+			t.Errorf("format %d: barred by the device: %v, its tool: %v, its peer: %v", format, second.Barred(key), tool.Barred(key), peer.Barred(key))
+		}
+	}
+}

@@ -145,6 +145,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestAToolCountsNoSignatureThatItsDeviceHasSeenSuperseded(t *testing.T) {
+	if r := runIn(3, 81030981); r.Failure != nil {
+		t.Error(r.Failure)
+	}
+}
+
 func TestSeedsThatOnceReordered(t *testing.T) {
 	for seed, cause := range map[uint64]string{
 		1090005908:       "an admin rejected a change that it had seen saved",
