@@ -56,6 +56,8 @@ type courier struct {
 	done    []*errand      // at most one for each petitioner
 	held    []*consignment // likewise
 	partial map[wire.Key]partialList
+	// unsaved is true if an errand has begun or got its grants since they were last stored.
+	unsaved bool
 }
 
 // An errand is a petition that this device is getting grants for.
@@ -116,7 +118,7 @@ func (k *Keeper) Procure(now clock.Time, p Petition) error {
 	if len(waiting) >= maxRenewals {
 		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; take it to an uplink first", wire.ErrOversized, maxRenewals)
 	}
-	c.errand, c.waiting = e, waiting
+	c.errand, c.waiting, c.unsaved = e, waiting, true
 	return nil
 }
 
@@ -173,22 +175,34 @@ func (k *Keeper) nextErrand() time.Duration {
 	if e == nil || k.now.Boot-e.began >= k.facts.length() {
 		return c.next(k.now.Boot)
 	}
-	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool { return !k.facts.honours(&r.Grant) })
-	if len(usable) < k.facts.Roster.Authority().M() {
+	usable, enough := k.usable(e)
+	if !enough {
 		return e.retry.Next(errandRetry)
 	}
-	e.replies, e.lists = usable, k.listsFor(usable)
+	e.replies, e.lists, c.unsaved = usable, k.listsFor(usable), true
 	c.done = slices.DeleteFunc(c.done, e.rivals)
 	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
 	return c.next(k.now.Boot)
 }
 
-// redo asks again for the grants that a change of vouchers has outdated, unless their petitioner has asked again since.
-func (c *courier) redo() {
-	for _, newer := range c.unfinished() {
-		c.done = slices.DeleteFunc(c.done, newer.rivals)
+// usable returns an errand's grants that count, and whether they make a lease.
+func (k *Keeper) usable(e *errand) (_ []Reply, enough bool) {
+	replies := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool { return !k.facts.honours(&r.Grant) })
+	return replies, len(replies) >= k.facts.Roster.Authority().M()
+}
+
+// redoErrands asks again where the grants no longer make a lease, unless the petitioner has asked again since.
+func (k *Keeper) redoErrands() {
+	c := &k.courier
+	done := c.done
+	c.done = nil
+	for _, e := range done {
+		if _, enough := k.usable(e); enough {
+			c.done = append(c.done, e)
+		} else if !slices.ContainsFunc(c.unfinished(), e.rivals) {
+			c.waiting = append(c.waiting, e)
+		}
 	}
-	c.waiting, c.done = append(c.waiting, c.done...), nil
 }
 
 func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {

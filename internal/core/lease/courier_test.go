@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
@@ -228,7 +229,7 @@ func TestALaptopCarriesTheRequestsOfTwoSites(t *testing.T) {
 
 func TestAChangeOfVouchersRevivesNoRequestThatANewerHasReplaced(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 7, 3, long)
+	w := newWorld(t, 7, 2, long)
 	gateway, courier := w.gateway(1), w.laptop(2)
 	move(1, w.site(1)...)
 	w.Run(2 * time.Hour)
@@ -237,8 +238,7 @@ func TestAChangeOfVouchersRevivesNoRequestThatANewerHasReplaced(t *testing.T) {
 	if err := courier.keeper.Procure(courier.now(), today); err != nil {
 		t.Fatal(err)
 	}
-	courier.keeper.courier.redo()
-	courier.step()
+	w.change(roster.Change{M: new(3)}, w.devices...)
 	w.Run(time.Minute)
 	if renewals := courier.keeper.Renewals(courier.now()); len(renewals) != 1 || !slices.Equal(renewals[0].Petition, today) {
 		t.Error("it does not bring back the grants for the newer request alone")
@@ -273,4 +273,55 @@ func TestASleeperGetsItsBestGrantsWhateverIsImportedAfterThem(t *testing.T) {
 			t.Errorf("after %s: it is leased until %v after asking", after, end-asked)
 		}
 	}
+}
+
+// change tells some devices at once.
+func (w *world) change(c roster.Change, told ...*device) {
+	w.org.Append(w.org.Change(c))
+	for _, d := range told {
+		d.learn(nil)
+	}
+}
+
+func TestACourierBringsEnoughGrantsWhateverHappensOnceItHasThem(t *testing.T) {
+	t.Parallel()
+	for name, happen := range map[string]func(w *world, courier *device, got *Renewal){
+		"M rises": func(w *world, _ *device, _ *Renewal) { w.change(roster.Change{M: new(3)}, w.devices...) },
+		"a grantor is removed": func(w *world, _ *device, got *Renewal) {
+			for _, d := range w.devices {
+				d.learn(map[wire.Key]bool{got.Replies[0].Grant.Voucher: true})
+			}
+		},
+		"it restarts on the way home": func(_ *world, courier *device, _ *Renewal) {
+			move(1, courier)
+			courier.boot()
+		},
+	} {
+		w := newWorld(t, 7, 2, long)
+		gateway, courier := w.gateway(1), w.laptop(2)
+		move(1, w.site(1)...)
+		w.Run(2 * time.Hour)
+		happen(w, courier, w.errandFor(t, gateway, courier))
+		w.Run(5 * time.Minute)
+		renewals := courier.keeper.Renewals(courier.now())
+		if len(renewals) != 1 {
+			t.Errorf("%s: it has %d renewals", name, len(renewals))
+		} else if _, err := gateway.keeper.Deliver(gateway.now(), &renewals[0]); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestADarkSiteGoesOnAskingAGatewayThatNoLongerVouches(t *testing.T) {
+	t.Parallel()
+	w := build(t, plan{seed: 1, sites: 7, size: 17, m: 2, length: long})
+	gateway := w.gateway(1)
+	move(1, w.site(1)...)
+	w.change(roster.Change{DropVouchers: []wire.Key{gateway.key}}, w.devices...)
+	for _, d := range w.site(1) {
+		d.around.Sources = keep(d.around.Sources, func(key wire.Key) bool { return key != gateway.key })
+	}
+	w.Run(30 * time.Hour)
+	gateway.deliver(t, w.errandFor(t, gateway, w.laptop(2)))
+	w.wantLeft(t, long-5*time.Hour, w.site(1)...)
 }

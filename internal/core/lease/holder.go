@@ -31,6 +31,8 @@ type holder struct {
 	prompt  tally
 	// calledAt is when the site last renewed together.
 	calledAt time.Duration
+	// bringer passed on its last fresh grant, which may have come in a file.
+	bringer wire.Key
 }
 
 func (h *holder) lapsed() bool { return h.end == longAgo }
@@ -137,6 +139,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	}
 	if w.age <= k.facts.usualAge() {
 		k.holder.canvass.granted(k.now.Boot, from)
+		k.holder.bringer = from
 		k.lent(from)
 	}
 	if !k.facts.holds(w.standing) {

@@ -64,6 +64,8 @@ type Config struct {
 // Stored is what a Keeper has on disk. Any part may be missing.
 type Stored struct {
 	Record, Marks, Past, Resumed []byte
+	// Errands is nil in a Save if it has not changed.
+	Errands []byte
 	// Shorter means that after a reboot the record before this one would give a longer lease. It is not stored.
 	Shorter bool
 }
@@ -193,6 +195,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	if err := errors.Join(k.restore(), k.restorePast()); err != nil {
 		return nil, err
 	}
+	k.unpackErrands()
 	k.settle()
 	return k, nil
 }
@@ -217,9 +220,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 		k.confirm.asOf = min(k.confirm.asOf, k.confirm.answers.nth(is.Q())) // it must hold for these vouchers too
 		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf)              // a round under way has the wrong vouchers
 	}
-	if facts.Seated != before.Seated {
-		k.courier.redo()
-	}
+	k.redoErrands()
 	k.releaseGrants()
 	for _, w := range k.confirm.backlog.release(&facts) {
 		k.countAnswer(w)

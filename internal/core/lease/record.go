@@ -121,7 +121,7 @@ func (k *Keeper) stepRecord() time.Duration {
 	stale := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0) ||
 		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
 	marks := k.marks()
-	if stale || k.calendar.unsaved || len(marks) > k.timekeeper.saved { // a reading may come after its grant
+	if stale || k.calendar.unsaved || k.courier.unsaved || len(marks) > k.timekeeper.saved { // a reading may come after its grant
 		k.timekeeper.saved, k.calendar.unsaved = len(marks), false
 		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
 		if was.Agreed = k.calendar.agreed; was.Agreed != 0 {
@@ -135,6 +135,7 @@ func (k *Keeper) stepRecord() time.Duration {
 		k.storedEnd = stored.end()
 		k.cfg.Host.Save(Stored{
 			Shorter: shorter,
+			Errands: k.packErrands(),
 			Record:  wire.Encode(stored),
 			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
 			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed, k.calendar.expected, stored.Wall}),

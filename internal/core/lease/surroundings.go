@@ -71,6 +71,7 @@ func (k *Keeper) relays() []wire.Key {
 // siteRelays returns the site's gateway, and then the devices of its LAN that have links to hubs.
 // Those say so, or else are the ones with the lowest keys. The site's other vouchers come last: any of them
 // may be the one that exports a file, and a file renews only the devices that have asked it.
+// So may the device that brought the last lease, though it has ceased to vouch.
 func (k *Keeper) siteRelays() []wire.Key {
 	around := k.cfg.Host.Surroundings()
 	gateways := keep(around.Sources, func(v wire.Key) bool {
@@ -79,6 +80,9 @@ func (k *Keeper) siteRelays() []wire.Key {
 	standbys := keep(k.facts.Roster.Authority().Vouchers, func(v wire.Key) bool {
 		return around.isNearby(v) && !k.facts.Barred(v) && k.shares(v)
 	})
+	if last := k.holder.bringer; k.holder.failures() > 1 && around.isNearby(last) && k.plain(last) && last != k.self {
+		standbys = union(standbys, []wire.Key{last})
+	}
 	if k.facts.counts(k.self) {
 		return union([]wire.Key{k.self}, gateways, standbys)
 	}

@@ -354,5 +354,11 @@ func (d *device) Fetch(key wire.Key) {
 
 func (d *device) Surroundings() Surroundings { return d.around }
 
-func (d *device) Save(s Stored)     { d.stored = s }
+func (d *device) Save(s Stored) {
+	if s.Errands == nil {
+		s.Errands = d.stored.Errands
+	}
+	d.stored = s
+}
+
 func (d *device) Emit(e view.Event) { d.events = append(d.events, e.Kind) }

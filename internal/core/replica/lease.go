@@ -20,6 +20,7 @@ const (
 	pastKey    = "lease/past"
 	carriedKey = "lease/carried"
 	listsKey   = "lease/lists"
+	errandsKey = "lease/errands"
 	resumedKey = "lease/resumed"
 	arrivalKey = "lease/arrival"
 )
@@ -57,6 +58,9 @@ func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(marksKey, s.Marks)
 	h.r.put(pastKey, s.Past)
 	h.r.put(resumedKey, s.Resumed)
+	if s.Errands != nil {
+		h.r.put(errandsKey, s.Errands)
+	}
 	h.r.put(arrivalKey, wire.Encode(h.arrival))
 }
 
@@ -87,13 +91,14 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	marks, marksErr := r.Get(marksKey)
 	past, pastErr := r.Get(pastKey)
 	resumed, resumedErr := r.Get(resumedKey)
+	errands, errandsErr := r.Get(errandsKey)
 	parcels, parcelsErr := r.Get(carriedKey)
 	lists, listsErr := r.Get(listsKey)
 	arrived, arrivalErr := r.arrived(record)
-	if err := errors.Join(recordErr, marksErr, pastErr, resumedErr, parcelsErr, listsErr, arrivalErr); err != nil {
+	if err := errors.Join(recordErr, marksErr, pastErr, resumedErr, errandsErr, parcelsErr, listsErr, arrivalErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
-	stored := lease.Stored{Record: record, Marks: marks, Past: past, Resumed: resumed}
+	stored := lease.Stored{Record: record, Marks: marks, Past: past, Resumed: resumed, Errands: errands}
 	cfg := lease.Config{
 		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Unset: r.cfg.Unset, Unlogged: func() []wire.Key { return r.ledger.Unlogged() },
 		Restored: r.restoration.began, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
