@@ -190,7 +190,11 @@ func (l *Ledger) addPast(records []Record) error {
 		l.examine(n, n.Votes, l.nodes)
 	}
 	l.news.Kept += len(nodes)
-	if s.Floor -= uint64(len(nodes)); s.Floor <= s.Whole {
+	s.Floor -= uint64(len(nodes))
+	for s.Floor > s.Whole && l.disk.keepsAll && l.disk.get(recordKey(s.Floor-1)) != nil { // which a jump has left behind
+		s.Floor--
+	}
+	if s.Floor <= s.Whole {
 		s.Floor, s.Whole = 0, 0
 	}
 	l.review()

@@ -349,7 +349,7 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail) {
 		if s.Floor == 0 {
 			s.Whole = next
 		}
-		for position := s.Floor; position < next && s.Floor > 0; position++ {
+		for position := s.Floor; position < next && s.Floor > 0 && !l.disk.keepsAll; position++ {
 			l.deleteRecord(position)
 		}
 		s.Floor = n.Header.Position

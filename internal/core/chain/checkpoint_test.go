@@ -132,6 +132,28 @@ func TestOnlyVouchersKeepEverything(t *testing.T) {
 	}
 }
 
+func TestAVoucherWithAGapLosesNoEntryToASecondJump(t *testing.T) {
+	o := cheapOrg()
+	d := newDevice(t, o, gateway)
+	jump := func(holdsFrom uint64) {
+		o.Fill(100, 0)
+		source, top := newDevice(t, o, gateway), o.Head.Header.Position
+		for d.Head().Header.Position < top {
+			d.take(source.Answer(d.Want(), 1<<20))
+		}
+		d.take(source.Answer(chain.Want{Head: o.Head.Ref(), Past: chain.Span{From: holdsFrom, To: top}}, 1<<20))
+	}
+	jump(50)
+	jump(101)
+	if d.restart(); d.Floor() != 50 {
+		t.Errorf("it holds every entry from %d, and once held those from 50", d.Floor())
+	}
+	d.catchUp(newDevice(t, o, gateway), 1<<20)
+	if _, err := chain.VerifyHistory(d.Export(true), o.Scope.Scheme, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAJumpFetchesNoOldEntryThatNothingWaitsOn(t *testing.T) {
 	o := cheapOrg()
 	d := newDevice(t, o, laptop)

@@ -138,7 +138,7 @@ type state struct {
 	Seal     *Certificate     `cbor:"3,keyasint,omitzero"`
 	History  frontier         `cbor:"4,keyasint"`
 	Manifest *roster.Manifest `cbor:"5,keyasint,omitzero"`
-	// The entries held are those below Whole and those from Floor up.
+	// The entries held are those below Whole and those from Floor up. A voucher may hold some between.
 	Whole uint64 `cbor:"6,keyasint"`
 	Floor uint64 `cbor:"7,keyasint"`
 	// The hashes held are those below HashesBelow and those from HashesFrom up.
