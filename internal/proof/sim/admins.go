@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
@@ -23,6 +24,8 @@ type admin struct {
 	wanted []wire.Hash   // the changes that it has ever approved, or voted for past its tool
 	texts  bool          // it hands over only its signatures on orders
 	skew   time.Duration // of its clock
+	// asked holds the requests that its agent sees in this sitting.
+	asked []delegation.Request
 	// seenAdmins is signature.seenAdmins.
 	seenAdmins uint64
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
@@ -38,6 +41,8 @@ type plans struct {
 	disaster        bool
 	// unwanted holds the changes that no honest admin approves.
 	unwanted []wire.Hash
+	// requests holds the delegate's, each with the approvals that it has gathered.
+	requests []delegation.Request
 }
 
 func (a *admin) key() wire.Key { return a.Key.Public() }
@@ -89,7 +94,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	w, l, top := a.w, a.w.read(at), a.Record.Top()
 	a.Now = time.Unix(1e9, 0).Add(w.now + a.skew)
 	s := a.Begin(l)
-	result, err := s.Sign(decide(s))
+	result, err := s.Serve(a.asked, decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {
 		return nil
 	} else if err != nil {
@@ -98,6 +103,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	if result.Held != nil {
 		w.say("%s at %s holds back: %v", a.name, at.name, result.Held)
 	}
+	a.answered(l, result.Answers)
 	w.oracle.knew(a, l, result.Bundle)
 	w.oracle.signed(result.Bundle, a.name+" at "+at.name)
 	w.oracle.checkSitting(a, l, result.Bundle, top)

@@ -49,6 +49,9 @@ func (w *world) storm() {
 		{w.Crashes, 1, w.blackout},
 		{w.OldDisks, 2, w.oldDisk},
 		{w.Restores, 3, w.restoreVouchers},
+		{w.Delegates, 8, w.request},
+		{w.Delegates, 8, w.runAgents},
+		{w.Delegates, 1, w.redelegate},
 		{w.Stalls, 3, w.stall},
 		{w.Files, 3, w.carryFile},
 		{w.Files, 3, w.replayFile},
@@ -62,6 +65,9 @@ func (w *world) storm() {
 			act()
 			w.wait(time.Second + 10*w.Latency)
 		}
+	}
+	if w.Delegates {
+		w.delegate()
 	}
 	if w.Rise {
 		w.lateQuorum()

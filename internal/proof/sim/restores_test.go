@@ -11,27 +11,29 @@ import (
 
 var restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
 
-// With -seed, this prints one storm's trace.
-func TestRestores(t *testing.T) {
+func TestRestores(t *testing.T) { eachStorm(t, *restoreRuns, "attendances", runRestores) }
+
+// eachStorm runs storms, in some of which an event must be seen. With -seed, it prints one storm's trace.
+func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writer) Result) {
 	if testing.Short() {
 		t.Skip("takes many seconds of processor time")
 	}
-	from, to := uint64(0), *restoreRuns
+	from, to := uint64(0), runs
 	var trace io.Writer
 	if *replay >= 0 {
 		from, to, trace = uint64(*replay), uint64(*replay)+1, os.Stdout
 	}
-	var attendances atomic.Int64
+	var seen atomic.Int64
 	t.Cleanup(func() {
-		if attendances.Load() == 0 {
-			t.Error("no restored voucher waited for the admins")
+		if seen.Load() == 0 {
+			t.Error("there were no", event)
 		}
 	})
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := runRestores(seed, trace)
-			if attendances.Add(int64(r.Seen["attendances"])); r.Failure != nil {
+			r := run(seed, trace)
+			if seen.Add(int64(r.Seen[event])); r.Failure != nil {
 				t.Errorf("seed %d: %v", seed, r.Failure)
 			}
 		})

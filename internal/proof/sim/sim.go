@@ -34,6 +34,7 @@ const (
 	Once         Promise = "lands-once"    // no change is in it twice
 	InOrder      Promise = "in-order"      // a saved change lands before any proposed after it, unless a signer of it has rejected it
 	Approved     Promise = "approved"      // nothing takes effect that a quorum has not approved
+	Delegated    Promise = "delegated"     // agents approve nothing beyond a delegation's scope, uses and life
 	NoFraming    Promise = "no-framing"    // no honest admin is convicted
 	Freeze       Promise = "freeze"        // two saved entries in a slot freeze their holder, and a freeze stops the log
 	CutOff       Promise = "cut-off"       // after healing, an order reaches every device within 30 s, unless its authority is closed
