@@ -156,6 +156,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.callRoll()
 	n.mindServers()
 	n.callServers()
+	n.knockAtServers()
 	n.peers = slices.DeleteFunc(n.peers, n.forget)
 	for _, p := range n.peers {
 		n.tend(p)

@@ -26,6 +26,15 @@ type seeking struct {
 	askedAt, nameAt time.Duration
 	missing         []*missingServer
 	calledAt        time.Duration
+	// knocks holds the checks that are to be repeated by TCP unless they are answered, the earliest first.
+	knocks []pendingKnock
+	// spokeUpAt is when this device last answered a Seek for itself.
+	spokeUpAt time.Duration
+}
+
+type pendingKnock struct {
+	server wire.Key
+	at     time.Duration
 }
 
 // A missingServer is one that a source has named.
@@ -36,7 +45,7 @@ type missingServer struct {
 }
 
 func newSeeking() seeking {
-	return seeking{unheard: map[wire.Key]time.Duration{}, askedAt: longAgo, nameAt: pace.Never, calledAt: longAgo}
+	return seeking{unheard: map[wire.Key]time.Duration{}, askedAt: longAgo, nameAt: pace.Never, calledAt: longAgo, spokeUpAt: longAgo}
 }
 
 // mindServers is a hub's part.
@@ -64,7 +73,19 @@ func (n *Node) mindServers() {
 		if _, asked := s.unheard[key]; !asked {
 			s.unheard[key] = n.now
 		}
-		n.send(key, n.report(Ask, key, 0), Direct)
+		n.callServer(key)
+	}
+}
+
+func (n *Node) callServer(key wire.Key) {
+	n.send(key, n.report(Ask, key, 0), Direct)
+	n.seeking.knocks = append(n.seeking.knocks, pendingKnock{key, n.now + lateAfter*n.farRTT.Timeout()})
+}
+
+func (n *Node) knockAtServers() {
+	for s := &n.seeking; len(s.knocks) > 0 && n.due(s.knocks[0].at); s.knocks = s.knocks[1:] {
+		key := s.knocks[0].server
+		n.send(key, n.report(Ask, key, 0), Knock)
 	}
 }
 
@@ -74,10 +95,24 @@ func (n *Node) mayBeLeased(key wire.Key) bool {
 	return unheard && n.now-since < n.view.Roster.Authority().Lease
 }
 
-// takeSeek heeds only those that this device counts on for news.
+// takeSeek looks for others only on the word of those that this device counts on for news.
 func (n *Node) takeSeek(from wire.Key, keys []wire.Key) {
 	if p := n.byKey[from]; p != nil && p.role == source {
 		n.seek(from, lists.Filter(keys, n.view.Known))
+	}
+	if n.view.Known(from) && slices.Contains(keys, n.view.Self) {
+		n.speakUp()
+	}
+}
+
+// speakUp has a server that hears of the search for it check the hubs, through its relays. They would otherwise take it to have lapsed.
+func (n *Node) speakUp() {
+	if n.now-n.seeking.spokeUpAt < timing.Pass/2 {
+		return
+	}
+	n.seeking.spokeUpAt = n.now
+	for _, hub := range n.targets {
+		n.send(hub.key, n.report(Ask, hub.key, 0), Routed)
 	}
 }
 
@@ -91,7 +126,8 @@ func (n *Node) seek(by wire.Key, keys []wire.Key) {
 		}
 	}
 	for some := range slices.Chunk(news, maxSought) {
-		for _, to := range keysOf(n.peers, func(p *peer) bool { return n.follows(p) && n.view.Known(p.key) }) {
+		told := func(p *peer) bool { return n.follows(p) || p.linked() && slices.Contains(some, p.key) }
+		for _, to := range lists.Filter(keysOf(n.peers, told), n.view.Known) {
 			n.send(to, Message{Kind: Seek, Servers: some}, Routed)
 		}
 	}
@@ -142,12 +178,13 @@ func (n *Node) callServers() {
 	if next.calls == 1 { // which may only have fetched its address
 		next.callAt = n.now + timing.FirstPass
 	}
-	n.send(next.key, n.report(Ask, next.key, 0), Direct)
+	n.callServer(next.key)
 	n.wake(n.now)
 }
 
 // serverChecked takes either half of a check, and reports whether that was a server's.
 func (n *Node) serverChecked(from wire.Key) bool {
 	delete(n.seeking.unheard, from)
+	n.seeking.knocks = slices.DeleteFunc(n.seeking.knocks, func(k pendingKnock) bool { return k.server == from })
 	return among(n.around.Servers, from) || n.missingServer(from) != nil
 }

@@ -54,7 +54,7 @@ func TestAServerIsSoughtOnlyWhileItIsSilentAndMayBeLeased(t *testing.T) {
 	server.off = true
 	w.sites[1][0].sign()
 	most := int(70 * (serversLease/timing.Pass + 6))
-	if n := w.count(serversLease+time.Minute, calls); n == 0 || n > most {
+	if n := w.count(serversLease+time.Minute, butForKnocks(calls)); n == 0 || n > most {
 		t.Errorf("the clinic made %d calls to a silent server, want 1 to %d", n, most)
 	}
 	w.sites[1][0].sign()
@@ -74,4 +74,35 @@ func TestOnlyASourceSetsADeviceSeekingAndOnlyForAFew(t *testing.T) {
 	if n := len(server.seeking.missing); n != maxSought {
 		t.Errorf("it seeks %d on a hub's word, want %d", n, maxSought)
 	}
+}
+
+func TestAServerThatOneLaptopCanCallByTCPHearsInTime(t *testing.T) {
+	w, server := withServer(t)
+	laptop, opened := w.plain(4), false
+	w.drops = func(from, to *device, s Send) bool {
+		opened = opened || from == laptop && to == server && s.Way >= Wide
+		through := opened && (from == laptop || to == laptop)
+		return (from == server || to == server) && !through
+	}
+	w.wantBarred(w.sites[1][0].sign(), Promise)
+}
+
+func TestAServerThatItsHubHearsOnlyThroughRelaysIsStillSoughtAfterALease(t *testing.T) {
+	w, server := withServer(t)
+	hub, laptop := w.sites[0][0], w.plain(4)
+	var relaying time.Duration
+	w.drops = func(from, to *device, s Send) bool { // the hub can only reply by the way that a message came
+		if from == server && to == hub && s.Way == Routed && s.Message.Kind == Ask {
+			relaying = w.Now() + rtt
+			return false
+		}
+		return from == server && to == hub || from == hub && to == server && w.Now() > relaying
+	}
+	w.pass(time.Minute)
+	w.wantBarred(w.sites[1][0].sign(), Promise)
+	w.pass(serversLease + 2*time.Minute)
+	w.drops = func(from, to *device, _ Send) bool {
+		return from == server && to != laptop || to == server && from != laptop
+	}
+	w.wantBarred(w.sites[1][0].sign(), Promise)
 }
