@@ -359,6 +359,24 @@ func TestAStandbyThatIsTheHubTakesTheLeadUnlessItsGatewayIsOneToo(t *testing.T) 
 	w.leads(w.first, 3)
 }
 
+func TestAHubWithNoLeaseLeadsSoThatVouchersCanReachIt(t *testing.T) {
+	w := newWorld(t)
+	w.change(vouch(w.first))
+	w.change(vouch(w.spare))
+	w.drill()
+	w.first.advertised, w.first.view.LeaseEnd = true, 0
+	w.boot(w.first)
+	if w.run(2 * reclaimAfter); !w.first.holds {
+		t.Error("it does not try")
+	}
+	w.run(10 * time.Minute)
+	w.leads(w.spare, 4)
+	w.spare.view.LeaseEnd = 0
+	if w.run(10 * time.Minute); !w.first.holds || w.moves != 5 {
+		t.Errorf("once both have lapsed, that it leads is %v, after %d moves", w.first.holds, w.moves)
+	}
+}
+
 func TestAHubTakesTheLeadBackOnlyWithItsUplink(t *testing.T) {
 	w := newWorld(t)
 	w.change(vouch(w.first))

@@ -91,6 +91,8 @@ type Seat struct {
 	// These are readings of clock.Time.Boot. polled is when package failover last asked for the orders,
 	// and polledSince when it began to. unready is when this member last led, or could not have.
 	ticked, woke, doubted, asked, polled, polledSince, unready time.Duration
+	// trialEnds is when this hub stops leading for the sake of a lease, or 0 if it has not tried in this lapse.
+	trialEnds time.Duration
 	// level is when it was last on as many LANs as its partner.
 	level time.Duration
 	// callBacks are when the phones are to be called away from a partner that has led too.
@@ -238,9 +240,10 @@ func (s *Seat) tick() (seated bool) {
 	partnerProves := s.said.claim(now.Boot).Leads && !was.carries() && (s.told.Ready || !s.arming.knowsOnlyPhones())
 	s.arming.check(m, found, partnerProves, woke, now.Boot)
 	lost := s.publishAstray() && !s.arming.knowsOnlyPhones()
-	if woke || found.holds || !v.Leased(now) || !s.ready(now.Boot) {
+	if woke || found.holds || !s.ready(now.Boot) {
 		s.unready = now.Boot
 	}
+	s.planTrial(v.Leased(now), now.Boot)
 	own := envelope.Claim{Leads: found.holds && !shutOut && !lost, For: now.Boot - s.tenure.since, Fit: s.fit(v, now), Used: s.tenure.used(now.Boot)}
 	s.standing = standing{
 		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
@@ -287,7 +290,7 @@ func (s *Seat) fit(v *view.View, now clock.Time) bool {
 	case s.deaf:
 		return false
 	case !v.Leased(now):
-		return s.said.fresh(now.Boot) && !partner.Fit && s.soleVoucher(v) && v.Settled(now)
+		return now.Boot < s.trialEnds || s.said.fresh(now.Boot) && !partner.Fit && (s.soleVoucher(v) || s.hiddenAside()) && v.Settled(now)
 	case partner.Fit && s.told.Ready:
 		return s.whole() && !s.partnerNeedsLead && (!s.outdone() || s.hiddenAside())
 	}
@@ -320,6 +323,18 @@ const reclaimAfter = 10 * time.Second
 
 func (s *Seat) needsLead(now time.Duration) bool {
 	return s.hiddenAside() && now-s.unready >= reclaimAfter
+}
+
+// trialFor lets other sites call a hub again.
+const trialFor = 45 * time.Second
+
+// planTrial has a hub that reaches no other voucher lead once in each lapse, since a lease may come only through its forwarded port.
+func (s *Seat) planTrial(leased bool, now time.Duration) {
+	if leased {
+		s.trialEnds = 0
+	} else if s.trialEnds == 0 && !s.reachesHub && s.needsLead(now) {
+		s.trialEnds = now + trialFor
+	}
 }
 
 // hiddenAside reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
@@ -417,7 +432,7 @@ func (s *Seat) Query(from wire.Key, query envelope.Message) {
 	if s.isPartner(from) {
 		reply.Handover = s.handOver(query, now)
 		reply.Newest, reply.Stamp = uint64(s.cfg.Stamps.Ceiling()), time.Now().UnixNano()
-		if s.needsLead(now) {
+		if s.needsLead(now) && s.standing.own.Fit {
 			reply.Index = envelope.NeedsLead
 		}
 	}
