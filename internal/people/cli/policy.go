@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,24 +137,22 @@ func (s *sitting) applyPolicy(ctx context.Context, source *policySource) error {
 	if err := source.refusal(p); err != nil {
 		return err
 	}
-	if err := s.checkEarlierPolicies(p); err != nil {
-		return err
-	}
 	if len(p.change.Networks) == 0 {
 		return s.confirmPolicy(ctx, saved, p)
 	}
-	if err := s.checkOtherRules(p.change); err != nil {
+	if err := cmp.Or(s.checkOtherRules(p.change), s.checkEarlierPolicies(p)); err != nil {
 		return err
 	}
 	return s.propose(ctx, signer.Proposal{Change: p.change})
 }
 
 // checkEarlierPolicies refuses a file while the change of an earlier one waits, which would bring back a rule that this one has dropped.
+// Other admins can land that change, whatever this one has said to it.
 func (s *sitting) checkEarlierPolicies(p *policyPlan) error {
 	wanted, _ := s.view.Saved().Apply(p.change)
-	for _, item := range s.view.Beside() {
+	for _, item := range s.view.Survey().Waiting {
 		earlier := wanted.Forward(new(item.Change()))
-		if !earlier.FromPolicy || item.Approved { // which checkOtherRules refuses
+		if !earlier.FromPolicy || item.Stage == signer.Saved {
 			continue
 		}
 		for _, edit := range earlier.Networks {
@@ -184,7 +183,7 @@ func (s *sitting) confirmPolicy(ctx context.Context, compared *roster.Roster, p 
 			}
 		}
 	}
-	if err := s.checkOtherRules(listed); err != nil {
+	if err := cmp.Or(s.checkOtherRules(listed), s.checkEarlierPolicies(p)); err != nil {
 		return err
 	}
 	s.notef("Nothing differs, so nothing was signed.")
