@@ -159,7 +159,7 @@ func (c *Service) canvassed(now time.Duration, from wire.Key, q *Canvass) error 
 	if KnownFormat(q.Barred) {
 		c.cache.refreshFormats(now)
 	}
-	batch := Batch{Barred: q.Barred, Held: now - since}
+	batch := Batch{Barred: q.Barred, Held: now - c.facts.LoggedBy.before(q.Barred, c.facts.inOffice(since))}
 	for _, device := range q.Devices {
 		_, member := c.facts.Roster.Member(device)
 		switch s, filed := c.cache.sigs[q.Barred][device]; {

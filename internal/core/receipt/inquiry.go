@@ -190,11 +190,11 @@ func (c *Service) contained(q *inquiry) (time.Duration, bool) {
 	slices.Sort(times)
 	since := pace.Never
 	if len(times) >= a.Q() {
-		since = times[a.Q()-1]
+		since = c.facts.inOffice(times[a.Q()-1])
 	}
 	// An accepted removal was echoed by a quorum, each of which had it on disk.
 	if _, logged := c.facts.Roster.Removed(q.barred); logged && c.unsynced == 0 {
-		since = min(since, c.syncedAt)
+		since = min(since, c.facts.LoggedBy.before(q.barred, c.syncedAt))
 	}
 	for _, former := range c.facts.PassedOver {
 		since = max(since, c.stopped(q, former))
@@ -208,10 +208,13 @@ func (c *Service) stopped(q *inquiry, former *roster.Authority) time.Duration {
 	var times []time.Duration
 	for _, voucher := range former.Sealers() {
 		at, told := q.heldBy(voucher)
-		if _, member := c.facts.Roster.Member(voucher); !member {
-			continue
-		} else if !told {
+		if !told {
 			at = pace.Never
+		}
+		if _, member := c.facts.Roster.Member(voucher); !member { // it may have granted until it was removed
+			if removed, held := c.heldSince(voucher); held {
+				at = min(at, removed)
+			}
 		}
 		times = append(times, at)
 	}

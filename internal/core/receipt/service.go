@@ -47,7 +47,7 @@ type Canvass struct {
 type Batch struct {
 	_      struct{} `cbor:",toarray"`
 	Barred wire.Key
-	// Held is how long, at least, the voucher has had the order on disk.
+	// Held is how long, at least, the voucher has had the order on disk under the present sealers, or has had it in its log.
 	Held     time.Duration
 	Receipts []Signed
 }
@@ -58,14 +58,38 @@ type Facts struct {
 	Barred func(wire.Key) bool
 	// Times gives what this device saw of a barred key. It may be nil.
 	Times func(wire.Key) Times
-	// BarredBy gives a time by which a key's bar was on disk, if one is stored. It may be nil.
-	BarredBy func(wire.Key) (time.Duration, bool)
+	// BarredBy and LoggedBy date a key's bar, and the acceptance of its removal.
+	BarredBy, LoggedBy Dates
+	// SeatedBy is a time by which the present sealers had taken office. Only a device that is no voucher may leave it nil.
+	SeatedBy *time.Duration
 	// Neighbours counts the devices on this one's LAN.
 	Neighbours int
 	// PassedOver holds the sets of vouchers that reseats have replaced.
 	PassedOver []*roster.Authority
 	// Excused holds the members that Tally does not count as missing.
 	Excused map[wire.Key]bool
+}
+
+// Dates gives a time by which something about a key was on disk, if one is stored. It may be nil.
+type Dates func(wire.Key) (time.Duration, bool)
+
+// before returns the earlier of a key's date and a time.
+func (d Dates) before(key wire.Key, latest time.Duration) time.Duration {
+	if d == nil {
+		return latest
+	}
+	if at, ok := d(key); ok {
+		return min(at, latest)
+	}
+	return latest
+}
+
+// inOffice returns by when sealers who held an order at some time held it as sealers. Until then, their predecessors could grant without it.
+func (f Facts) inOffice(held time.Duration) time.Duration {
+	if f.SeatedBy == nil {
+		return held
+	}
+	return max(held, *f.SeatedBy)
 }
 
 // A Service is one device's part in receipts. Call Step after any other method,
@@ -131,13 +155,7 @@ func (c *Service) heldSince(key wire.Key) (time.Duration, bool) {
 	if at, ok := c.since[key]; ok {
 		return at, true
 	}
-	since := c.syncedAt
-	if c.facts.BarredBy != nil {
-		if at, ok := c.facts.BarredBy(key); ok {
-			since = min(since, at)
-		}
-	}
-	return since, c.unsynced == 0 && c.facts.Barred(key)
+	return c.facts.BarredBy.before(key, c.syncedAt), c.unsynced == 0 && c.facts.Barred(key)
 }
 
 // Receive handles a message from a member.

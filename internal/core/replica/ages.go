@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 )
@@ -53,22 +54,57 @@ func (v *vouching) stepOdometer() time.Duration {
 	return v.odometer.Boot + odometerGap
 }
 
-// dateBars notes on a voucher that the bars of some keys are on disk.
-func (v *vouching) dateBars(keys []wire.Key) {
-	r := v.r
-	if len(keys) == 0 || !r.ledger.Roster().Authority().IsVoucher(r.self) {
+// date notes on a voucher that some things have happened by now. A key stands for its bar being on disk.
+func (v *vouching) date(events ...wire.Key) {
+	if len(events) == 0 || !v.keepsDates() {
 		return
 	}
-	v.odometer.Until = v.odometer.at(r.now.Boot) + r.ledger.LongestLease()
 	v.storeOdometer()
-	for _, key := range keys[:min(len(keys), maxWitnessed)] {
-		r.putAtLeisure(heldPrefix+key.String(), wire.Encode(v.odometer.Reading))
+	for _, event := range events[:min(len(events), maxWitnessed)] {
+		v.r.putAtLeisure(heldPrefix+event.String(), wire.Encode(v.odometer.Reading))
 	}
 }
 
-// barredBy returns a time by which a key's bar was on disk, if that was noted. It may be before this run.
-func (v *vouching) barredBy(key wire.Key) (time.Duration, bool) {
-	stored, _ := v.r.Get(heldPrefix + key.String()) // there may be none
+func (v *vouching) keepsDates() bool { return v.r.ledger.Roster().Authority().IsVoucher(v.r.self) }
+
+// dated returns a time by which something had happened, if that was noted. It may be before this run.
+func (v *vouching) dated(event wire.Key) (time.Duration, bool) {
+	stored, _ := v.r.Get(heldPrefix + event.String()) // there may be none
 	reading, err := wire.Decode[time.Duration](stored)
 	return v.odometer.Boot + reading - v.odometer.Reading, err == nil
+}
+
+// logging stands for the acceptance of a key's removal.
+func logging(key wire.Key) wire.Key { return wire.Key(wire.Digest("logged/1", key)) }
+
+// dateRemovals notes the keys that a change has barred, and those whose removal it has logged.
+func (v *vouching) dateRemovals(barred, logged []wire.Key) {
+	if len(barred) > 0 && v.keepsDates() {
+		v.odometer.Until = v.odometer.at(v.r.now.Boot) + v.r.ledger.LongestLease()
+	}
+	v.date(barred...)
+	v.date(lists.Map(logged[:min(len(logged), maxWitnessed)], logging)...)
+}
+
+// A seating says by when the present sealers had taken office.
+type seating struct {
+	event wire.Key
+	// by is nil on a device that keeps no dates, until it sees them change.
+	by *time.Duration
+}
+
+func (v *vouching) noteSeating() {
+	l, s := v.r.ledger, &v.seating
+	a := l.Roster().Authority()
+	event, starting := wire.Key(wire.Digest("seated/1", [][]byte{wire.Encode(l.Seated()), wire.Encode(a.Sealers()), wire.Encode(a.Q())})), s.event == wire.Key{}
+	if event == s.event {
+		return
+	}
+	s.event = event
+	if at, ok := v.dated(event); ok && starting {
+		s.by = &at
+	} else if v.keepsDates() || !starting {
+		s.by = new(v.r.now.Boot)
+		v.date(event)
+	}
 }

@@ -17,7 +17,10 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	facts := receipt.Facts{Times: v.r.witnessed, BarredBy: v.barredBy, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	facts := receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	v.noteSeating()
+	facts.SeatedBy, facts.BarredBy = v.seating.by, v.dated
+	facts.LoggedBy = func(key wire.Key) (time.Duration, bool) { return v.dated(logging(key)) }
 	if v.around != nil {
 		facts.Neighbours = len(v.around.Nearby)
 	}
@@ -44,10 +47,11 @@ func (v *vouching) tellReceipts(before, after []wire.Key) {
 		return old
 	})
 	v.receipts.Update(v.receiptFacts(), fresh)
+	logged := v.removed
 	barred, shut := v.r.now.Wall, slices.Concat(fresh, v.removedUnbarred(before))
 	v.r.afterSync(func() {
 		v.r.witness(shut, barred)
-		v.dateBars(shut)
+		v.dateRemovals(shut, logged)
 		v.receipts.Synced(v.r.now.Boot)
 	})
 }

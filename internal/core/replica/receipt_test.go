@@ -173,9 +173,10 @@ func receiptOf(d *device, key wire.Key) (receipt.Times, error) {
 	return r.Receipts[0].Times, nil
 }
 
-func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *testing.T) {
-	m := newMesh(t, 3, 2)
-	gateways, laptops := m.clinics(3, 2)
+// reseated has the first of three gateways pass over the others, which are only cut off from it.
+func reseated(t *testing.T) (m *mesh, gateways, laptops []*device) {
+	m = newMesh(t, 3, 2)
+	gateways, laptops = m.clinics(3, 2)
 	g := gateways[0]
 	m.isolate(g, laptops[0])
 	change := m.org.Change(roster.Change{DropVouchers: sortedKeys(gateways[1].key, gateways[2].key)})
@@ -183,6 +184,28 @@ func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *tes
 	confirmation := motion.Extend(chain.Header{Slot: chain.Slot{Term: 1, Step: 1}, Reseat: true}, chain.Body{})
 	g.take(records(m.org.Vote(motion.Entry, m.org.Admins...), m.org.Vote(confirmation.Entry, m.org.Admins...)))
 	m.await("the reseat is accepted", time.Minute, func() bool { return g.view.Position == 2 })
+	return m, gateways, laptops
+}
+
+func TestAPassedOverVoucherGrantsUntilItIsRemoved(t *testing.T) {
+	m, gateways, laptops := reseated(t)
+	g, stolen := gateways[0], laptops[2]
+	g.take(m.order(stolen.name))
+	m.run(time.Hour, nil)
+	gone := g.time().Wall
+	removal := chaintest.Child(g.Ledger().Head(), m.org.Remove(gateways[1].name))
+	g.take(m.order(gateways[1].name))
+	g.take(records(m.org.Vote(removal.Entry, m.org.Admins...)))
+	m.await("the removal is accepted", time.Minute, func() bool { return g.view.Position == 3 })
+	end := g.inquire(stolen.key, 5*time.Second).LeasesEnd
+	if over := end.Sub(gone) - m.org.Head.Roster.Authority().Lease; over < 0 || over > time.Minute {
+		t.Errorf("they granted until %v, and leases are said to end at %v", gone, end)
+	}
+}
+
+func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *testing.T) {
+	m, gateways, laptops := reseated(t)
+	g := gateways[0]
 	if _, named := g.view.PassedOver[gateways[1].key]; !named {
 		t.Error("the view does not name a voucher that was passed over")
 	}
@@ -224,6 +247,34 @@ func TestARestartDoesNotMoveTheEndOfLeases(t *testing.T) {
 		restart(boot, down)
 		if over := g.inquire(stolen.key, 2*time.Second).LeasesEnd.Sub(removed) - m.org.Head.Roster.Authority().Lease; over < 0 || over > mayMove {
 			t.Errorf("in the %s boot, leases are said to end L + %v after the removal", boot, over)
+		}
+	}
+}
+
+func TestAnOrderThatNewVouchersHeldEarlierEndsNoLeaseSooner(t *testing.T) {
+	m := newMesh(t, 1, 5)
+	gateways, laptops := m.clinics(1, 5)
+	g, office, stolen := gateways[0], laptops[:2], laptops[2]
+	order := m.order(stolen.name)
+	m.isolate(office...)
+	for _, d := range office {
+		d.take(order)
+	}
+	m.run(time.Hour, nil)
+	healed := g.time().Wall
+	m.tamper = nil
+	for _, d := range office {
+		m.unlink(g, d)
+		m.link(g, d)
+	}
+	m.run(time.Minute, nil)
+	g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{office[0].key, office[1].key}}))
+	m.run(time.Minute, nil)
+	laptops[3].crash()
+	laptops[3].boot() // so that it has only the vouchers' word
+	for _, d := range []*device{office[0], laptops[3]} {
+		if end := d.inquire(stolen.key, 5*time.Second).LeasesEnd; end.Before(healed.Add(m.org.Head.Roster.Authority().Lease)) {
+			t.Errorf("the gateway granted until %v, and %s says that leases end at %v", healed, d.name, end)
 		}
 	}
 }

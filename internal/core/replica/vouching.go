@@ -69,6 +69,7 @@ type vouching struct {
 	// forks holds, by voucher, how its accepted log differs from this device's.
 	forks    map[wire.Key]error
 	odometer odometer
+	seating  seating
 }
 
 func openVouching(r *Replica, now clock.Time) error {
