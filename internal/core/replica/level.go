@@ -41,12 +41,22 @@ func (r *Replica) level(keys []wire.Key, since time.Duration) (level []wire.Key)
 	return level
 }
 
-// noteLevel follows a direct answer. A summary that was cut to fit shows nothing, nor does that of a
-// member who is behind: its votes may be for entries that it can only offer once it has caught up.
+// wholeItem stands for all the items, in a summary that was cut to fit.
+func (h *holdings) wholeItem() item {
+	var all wire.Hash
+	copy(all[:], h.digest[:])
+	return itemOf('*', all, wire.Hash{})
+}
+
+// noteLevel follows a direct answer. A summary that was cut to fit shows only that both hold the same. That of a
+// member who is behind shows nothing: its votes may be for entries that it can only offer once it has caught up.
 func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 	g, asked := r.levelled[from]
-	whole := theirs.Length == r.length() && len(theirs.Items) < directItems
-	if asked && whole && !exceeds(theirs.Items, r.holdings().items) {
+	if !asked || theirs.Length != r.length() {
+		return
+	}
+	covered := len(theirs.Items) < directItems && !exceeds(theirs.Items, r.holdings().items)
+	if covered || among(theirs.Items, r.holdings().wholeItem()) {
 		g.level, g.levelAt = true, r.now.Boot
 		r.levelled[from] = g
 		r.v.soon()

@@ -37,3 +37,22 @@ func TestAMemberIsLevelOnlyOnceItsVotesHaveArrived(t *testing.T) {
 		t.Fatal("an earlier answer counts")
 	}
 }
+
+func TestMembersThatHoldTheSameLongQueueAreLevel(t *testing.T) {
+	m := newMesh(t, 2, 1)
+	here, there := m.start(gateway(1)), m.start(gateway(2))
+	level := func() bool {
+		defer here.drain()
+		return len(here.Level(here.time(), []wire.Key{there.key}, 0)) == 1
+	}
+	entry := m.org.Head
+	for range 200 {
+		entry = chaintest.Child(entry, m.org.Change(roster.Change{}))
+		there.take(records(m.org.Vote(entry.Entry, m.org.Admins[:2]...)))
+	}
+	if m.run(3*time.Second, level) && here.Ledger().Node(entry.Hash) == nil {
+		t.Fatal("it is level, and the queue has not arrived")
+	}
+	m.link(here, there)
+	m.await("it is level", 10*time.Second, level)
+}

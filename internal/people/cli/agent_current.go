@@ -26,9 +26,8 @@ const (
 type currency struct {
 	heard             map[wire.Hash]time.Time
 	levelled, retryAt time.Time
-	// stale says why the last fetch failed. Sealable means that enough vouchers answered all the same, as with a very long queue.
-	stale    error
-	sealable bool
+	// stale says why the last fetch failed.
+	stale error
 }
 
 // answerable returns the requests that the agent's view is current enough to judge, and why it holds any others back.
@@ -47,19 +46,16 @@ func (g *agent) answerable(ctx context.Context, open []delegation.Request) ([]de
 		return !c.levelled.Before(heard[r.Tally.Change]) && now.Sub(c.levelled).Abs() < levelFor
 	}
 	if !lists.Every(open, current) && time.Now().After(c.retryAt) {
-		c.stale, c.sealable = g.level(ctx), false
+		c.stale = g.level(ctx)
 		if c.stale == nil {
 			c.levelled = now
 		} else {
-			brief, cancel := context.WithTimeout(ctx, retryLevel)
-			defer cancel()
-			c.sealable = g.quorumAnswers(brief, g.ledger) == nil
 			c.retryAt = time.Now().Add(retryLevel)
 		}
 	}
 	ready := lists.Filter(open, func(r delegation.Request) bool {
 		settled := time.Since(heard[r.Tally.Change]) >= settleFor
-		return current(r) || settled && (c.sealable || r.Change.OnlyAsksToRemove()) // a theft must not wait for the vouchers
+		return current(r) || settled && r.Change.OnlyAsksToRemove() // a theft must not wait for the vouchers
 	})
 	if len(ready) == len(open) {
 		return ready, nil

@@ -25,6 +25,7 @@ type returningDevice struct {
 	request  delegation.Request
 	missed   chain.Bundle
 	cutOff   bool
+	slow     bool
 	approved bool
 }
 
@@ -39,10 +40,15 @@ func (d *returningDevice) Request(context.Context, delegation.Request) error {
 	return nil
 }
 
-func (d *returningDevice) Answering(context.Context, []wire.Key) ([]wire.Key, error) { return nil, nil }
+func (d *returningDevice) Answering(_ context.Context, keys []wire.Key) ([]wire.Key, error) {
+	if d.slow {
+		return keys, nil
+	}
+	return nil, nil
+}
 
 func (d *returningDevice) Level(_ context.Context, keys []wire.Key) (_ []wire.Key, err error) {
-	if d.cutOff {
+	if d.cutOff || d.slow {
 		return nil, nil
 	}
 	if !d.missed.Empty() {
@@ -63,14 +69,15 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 	revocation, err := other.Sign(signer.Options{})
 	needed(t, err)
 
-	for name, d := range map[string]*returningDevice{"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}} {
+	for name, d := range map[string]*returningDevice{"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}, "is slow": {slow: true}} {
 		d.Ledger, d.request = org.Ledger(), delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}
 		admin := chaintest.AdminName(1)
 		keyFile := filepath.Join(t.TempDir(), admin)
 		needed(t, adminkey.Write(keyFile, admin, chaintest.Key(1, admin)))
 		s, err := newApp(Env{Stdout: io.Discard, Stderr: io.Discard}).sit(t.Context(), d, keyFile)
 		needed(t, err)
-		troubles := (&agent{sitting: s, delegates: true}).round(t.Context(), true)
+		heard := map[wire.Hash]time.Time{hire.ID(): time.Now().Add(-2 * settleFor)}
+		troubles := (&agent{sitting: s, delegates: true, currency: currency{heard: heard}}).round(t.Context(), true)
 		if d.approved != (name == "missed nothing") {
 			t.Errorf("an agent that %s approved: %v, and said %v", name, d.approved, troubles)
 		}
