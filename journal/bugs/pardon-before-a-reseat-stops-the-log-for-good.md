@@ -12,9 +12,12 @@
 An independent tester (a model) of the whole mesh lost the voucher after the last check. The last way out below is now built: a thaw extends the saved entry, and accounts for every entry above the lock.
 `TestAReseatFollowsAThawOverAnOrdinarySavedEntry` and `TestAThawOnASavedEntryCarriesItsHiddenRival` show both halves.
 
+We first left out every authority entry, thinking that a freeze forbids its seal. That was wrong: the vouchers seal it in the thaw's round, on their way to the thaw.
+So a thaw now extends a saved change of the vouchers or the lease too, which `TestAThawExtendsASavedChangeOfVouchersOrLease` shows.
+
 ## Still open
 
-A saved authority entry needs its own seal, which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon,
+Nobody may sign a child of a change of admins until that is accepted (A5), which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon,
 or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed, on paper:
 
 | way out | why not |
@@ -23,3 +26,5 @@ or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouch
 | Ask the surviving vouchers whether they committed | Ruling out a seal takes more than V−Q of them. Only a set of two leaves that many, and it would need a new, durable promise never to commit |
 | Draft the thaw on the saved entry | It frees no mesh that is stuck. And the thaw would not list a rival in that entry's slot, whose change is lost once the double-signer is retired |
 | The same, and have the thaw list every entry above the lock | Built. A rival that was saved first would land behind the saved entry. And a saved change of admins must be accepted before any child is signed (A5), which a freeze forbids, so there the thaw stays a rival |
+| Seal the change of admins during the freeze | A double-signer could then change the log after its conviction, and a rival that it had saved in secret would be void (A6) |
+| Let the new admins sign the thaw before their seal | A5 then forbids them to go back. If the vouchers seal a rival, honest admins are convicted or can never sign again |

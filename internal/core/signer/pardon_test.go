@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -117,9 +116,11 @@ var errSilent = errors.New("the vouchers do not answer")
 func frozenOverASavedEntry(t *testing.T) *world {
 	w := bereft(t, 9)
 	c := w.add("saved")
-	c.Lease = 24 * time.Hour // so it needs a seal of its own, and no thaw can follow it
-	w.approve(w.mesh, w.propose(1, w.mesh, c), 2, 3, 4, 5)
+	c.Quorum = new(6) // so no thaw can follow it before its seal
+	site := w.mesh.Clone()
+	w.approve(site, w.propose(1, site, c), 2, 3, 4, 5)
 	w.doubleSign(9)
+	w.sync(site)
 	return w
 }
 
@@ -149,6 +150,7 @@ func TestAThawWaitsForAReseatIfItWouldRivalASavedEntry(t *testing.T) {
 	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
 	w.stalled = false
 	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.pardon(9, 1, 2, 3, 4, 5, 6) // one that was approved before the reseat has lapsed
 	w.expectReseated(true)
 	w.expect("saved")
 }

@@ -42,6 +42,33 @@ func TestAReseatFollowsAThawOverAnOrdinarySavedEntry(t *testing.T) {
 	w.expect("saved")
 }
 
+func TestAThawExtendsASavedChangeOfVouchersOrLease(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		for _, ofLease := range []bool{false, true} {
+			w := bereft(t, 9)
+			c := w.add("saved")
+			if ofLease {
+				c.Lease = roster.DefaultLease / 2
+			} else {
+				c.DropVouchers = w.mesh.Roster().Authority().Vouchers[:1]
+			}
+			w.approve(w.mesh, w.propose(1, w.mesh, c), 2, 3, 4, 5)
+			w.doubleSign(9)
+			w.stalled = lost
+			w.seal()
+			if w.has("saved") {
+				t.Fatal("it was sealed in the freeze")
+			}
+			if w.must(w.pardonChecking(nil)); lost {
+				w.reseat(1)
+				w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+			}
+			w.expectReseated(lost)
+			w.expect("saved")
+		}
+	}
+}
+
 func TestAThawOnASavedEntryCarriesItsHiddenRival(t *testing.T) {
 	w := bereft(t, 9)
 	site := w.mesh.Clone()

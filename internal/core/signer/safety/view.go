@@ -148,8 +148,8 @@ func (v *View) Thaws(h *chain.Header) bool {
 // Base returns the saved entry to build on. That is the tip, unless vouchers may never seal
 // its child, or a thaw must put it in order with a saved rival. Its changes are then carried from the lock.
 func (v *View) Base() *chain.Node {
-	needsOwnSeal := v.Tip.Mandate() != v.Lock.Mandate() // as an authority entry does, and a freeze forbids
-	stopped := v.awaitsThaw(v.Tip) && (needsOwnSeal || v.TipIsRivalled())
+	newAdmins := v.Tip.AdminsEntry() != v.Lock.AdminsEntry() // who sign nothing before its seal (A5), which a freeze forbids
+	stopped := v.awaitsThaw(v.Tip) && (newAdmins || v.TipIsRivalled())
 	if stopped || Above(v.Bar, v.Tip.Header.Slot) {
 		return v.Lock
 	}

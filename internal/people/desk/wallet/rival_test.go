@@ -3,7 +3,6 @@ package wallet
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -12,7 +11,7 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// frozenOverASavedEntry has admin5 sign twice after an entry that awaits a seal of its own, which a thaw must therefore rival.
+// frozenOverASavedEntry has admin5 sign twice after a change of the quorum that awaits its seal, which a thaw must therefore rival.
 func frozenOverASavedEntry(t *testing.T) *office {
 	o := newOffice(t)
 	add := func(name string) roster.Change {
@@ -22,7 +21,7 @@ func frozenOverASavedEntry(t *testing.T) *office {
 	o.propose(4, add("one"))
 	there := o.ledger
 	o.ledger, o.records[4] = here, blank
-	id := o.propose(4, roster.Change{Lease: 24 * time.Hour})
+	id := o.propose(4, roster.Change{Quorum: new(4)})
 	o.tap(0, o.card(0, id).Approve)
 	o.tap(1, o.card(1, id).Approve)
 	_, err := o.ledger.Add(there.Snapshot())
