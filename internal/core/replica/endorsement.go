@@ -25,6 +25,8 @@ type endorsement struct {
 	challenge wire.Hash
 	// stored holds the saved entries that were on the disk, which are old whatever their dates.
 	stored []wire.Hash
+	// predated holds the votes that were here before the time that they state. They do not grow new as it comes.
+	predated map[wire.Sig]bool
 	// given is set by the first entry that endorses the log, and alone by one that needs no voucher's word beside it.
 	given, alone bool
 	// parent is the position that the log must reach before any grant. The entry
@@ -36,7 +38,7 @@ type endorsement struct {
 const clocksDiffer = time.Minute
 
 func newEndorsement(l *chain.Ledger, now time.Duration) endorsement {
-	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}, attended: map[wire.Key][]wire.Hash{}}
+	e := endorsement{started: now, here: map[wire.Hash][]wire.Key{}, attended: map[wire.Key][]wire.Hash{}, predated: map[wire.Sig]bool{}}
 	for _, n := range l.Nodes() {
 		if n.Saved {
 			e.stored = append(e.stored, n.Hash)
@@ -72,8 +74,20 @@ func (v *vouching) castHere(vote chain.Vote) bool {
 // castSince reports whether a vote was cast since a time on the boot clock, by the second that it states.
 // A vote from the future is an old one on a machine whose clock has gone back.
 func (v *vouching) castSince(vote chain.Vote, since time.Duration) bool {
-	cast, now := vote.Time(), v.r.now
-	return !cast.Before(now.Wall.Add(since-now.Boot).Truncate(time.Second)) && !cast.After(now.Wall.Add(clocksDiffer))
+	now := v.r.now
+	return !vote.Time().Before(now.Wall.Add(since-now.Boot).Truncate(time.Second)) && !v.fromTheFuture(vote)
+}
+
+func (v *vouching) fromTheFuture(vote chain.Vote) bool {
+	return v.endorsement.predated[vote.Sig] || vote.Time().After(v.r.now.Wall.Add(clocksDiffer))
+}
+
+func (v *vouching) notePredated() {
+	for _, n := range v.r.ledger.Nodes() {
+		for _, vote := range lists.Filter(n.Votes, v.fromTheFuture) {
+			v.endorsement.predated[vote.Sig] = true
+		}
+	}
 }
 
 func (v *vouching) fresh(vote chain.Vote) bool {
@@ -105,6 +119,7 @@ func (v *vouching) endorsed() (witnesses int, ok bool) {
 	if !v.mayLackVotes() || e.alone || len(v.seats) == 0 {
 		return 0, true
 	}
+	v.notePredated()
 	for _, n := range v.endorsing(v.fresh) {
 		e.alone = v.reseats(n) || lists.Every(n.Votes, v.castHere)
 		if e.alone || lists.Every(n.Votes, v.freshToWitnesses) {

@@ -416,3 +416,24 @@ func TestAVoteSaysThatItsRecordIsOldToAVoucherThatHeardOfNoRecovery(t *testing.T
 	g.attendedBy(admins[5])
 	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
 }
+
+// wakesOnOldVotes restores a sole voucher 5 minutes after admins whose clocks are 10 minutes fast have voted at a laptop, which it meets after a while.
+func wakesOnOldVotes(t *testing.T, while time.Duration) bool {
+	m := newMesh(t, 1, 3)
+	gateways, laptops := m.clinics(1, 3)
+	g := gateways[0]
+	m.isolate(g)
+	laptops[0].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall.Add(10*time.Minute))
+	m.run(5*time.Minute, nil)
+	g.restore(g.disk.Backup())
+	m.run(while, nil)
+	m.tamper = nil
+	m.link(g, laptops...)
+	return m.run(7*time.Minute, g.leased)
+}
+
+func TestOldVotesByFastClocksDoNotGrowNew(t *testing.T) {
+	if wakesOnOldVotes(t, 0) {
+		t.Error("it has a lease")
+	}
+}

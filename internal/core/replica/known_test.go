@@ -35,3 +35,10 @@ func TestKnownIssueAStolenVoucherAndAStaleOneProveARestoredOne(t *testing.T) {
 		t.Error("the bug is gone: it does not serve the thief")
 	}
 }
+
+// This is expected to fail too. Nothing but its date tells a vote from another device to be new.
+func TestKnownIssueOldVotesByFastClocksPassForNewIfTheyComeLate(t *testing.T) {
+	if !wakesOnOldVotes(t, 6*time.Minute) {
+		t.Error("the bug is gone: it has no lease")
+	}
+}

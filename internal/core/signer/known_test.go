@@ -162,3 +162,14 @@ func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
 		t.Fatal("five of six no longer remove it: take this out of the known issues")
 	}
 }
+
+// This is expected to fail. A key file's tool would hand the newer log back, but an approval page keeps only the record.
+func TestKnownIssueARecordAloneCannotGoOnFromALostLog(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	restored := w.mesh.Clone()
+	w.propose(1, w.mesh, roster.Change{Suffix: "lost.internal"})
+	w.begin(1, w.mesh) // which sees it accepted
+	if !w.begin(1, restored).Behind() {
+		t.Error("the bug is gone: the admin can sign on the restored log")
+	}
+}
