@@ -30,7 +30,7 @@ type lookout struct {
 	d            *Daemon
 	checkIns     chan *message
 	acknowledged chan wire.Key
-	// moved has this device check in, since it has left the LAN on which its gateway may expect to see it.
+	// moved has this device check in, since it has slept, or left the LAN on which its gateway may expect to see it.
 	moved chan struct{}
 	// saves carries requests to save the book if that is due. Each is closed afterwards.
 	saves   chan chan struct{}
@@ -40,6 +40,8 @@ type lookout struct {
 	book *sightings.Book
 	// departures is the last reading of Mux.Departures.
 	departures uint64
+	// slept is the reading of clock.Time.Slept when a sleep last had this device check in.
+	slept time.Duration
 }
 
 func (d *Daemon) newLookout() *lookout {
@@ -198,11 +200,22 @@ func (l *lookout) noteBreaks() {
 	}
 }
 
+// noteSleep has this device check in after each hour of sleep, which timers do not count.
+func (l *lookout) noteSleep(slept time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slept-l.slept >= time.Hour {
+		l.slept = slept
+		wait.Signal(l.moved)
+	}
+}
+
 // look is note for this device, those on its LAN, those that it has links to or traffic from, and its phones.
 func (l *lookout) look() bool {
 	d, v := l.d, l.d.View()
 	keeps := l.note(d.release(), v.Self)
 	l.noteBreaks()
+	l.noteSleep(d.cfg.Clock.Now().Slept)
 	if !keeps {
 		return false
 	}

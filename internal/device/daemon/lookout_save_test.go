@@ -21,3 +21,13 @@ func TestSightingsThatTheDiskRefusedAreSavedAgain(t *testing.T) {
 	_, err = os.ReadFile(l.file())
 	m.must(err)
 }
+
+func TestADeviceChecksInOnceAfterANightsSleep(t *testing.T) {
+	l := &lookout{moved: make(chan struct{}, 2)}
+	for _, slept := range []time.Duration{time.Minute, 20 * time.Hour, 20 * time.Hour} {
+		l.noteSleep(slept)
+	}
+	if len(l.moved) != 1 {
+		t.Errorf("it checks in %d times", len(l.moved))
+	}
+}
