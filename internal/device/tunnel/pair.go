@@ -22,7 +22,7 @@ func (t *Tunnel) attachToPairs() {
 		Filter: t.filter, Send: send, Phones: t.sessions, Dir: t.cfg.Dir, Port: t.port, Logger: t.cfg.Logger,
 		ARP: pair.ARP{}, Forwards: func() bool { return t.host == nil || t.host.Forwards() }, Advertised: t.cfg.Advertised,
 		Strayed: t.strayed, TookLead: t.tookLead, Stamps: t.stamps, ReachesAfar: func(wire.Key) bool { return false },
-		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
+		Received: t.counts.rx.packets.Load, Assignments: pair.Assignments, IsHome: t.isHome, LeadsTo: t.leadsTo, AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 	}
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
 		cfg.AnswerFrom = mux.AnswerFrom
@@ -56,6 +56,13 @@ func (t *Tunnel) isHome(link int, hosts netip.Prefix) bool {
 		return t.host.IsHome(link, hosts)
 	}
 	return t.ways != nil && t.ways.IsHome(link, hosts)
+}
+
+func (t *Tunnel) leadsTo(link int, hosts netip.Prefix) bool {
+	if t.host != nil {
+		return t.host.LeadsTo(link, hosts)
+	}
+	return t.isHome(link, hosts)
 }
 
 // vouchesFor is isHome for a proof, which a machine that may be on the wrong LAN must not give.

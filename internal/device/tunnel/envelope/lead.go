@@ -35,9 +35,9 @@ const (
 
 // A Handover passes only between the two members of a pair. It holds what one needs to take over from the other.
 type Handover struct {
-	// WantsKeys is set in a standby's queries until it has had Keys.
+	// WantsKeys is set in a member's queries until it has had Keys.
 	WantsKeys bool `cbor:"1,keyasint,omitempty"`
-	// Keys are those that phones know the gateway by, encrypted to the standby.
+	// Keys are those that phones know the gateway by, encrypted to the partner.
 	Keys []byte `cbor:"2,keyasint,omitempty"`
 	// Ready is true if the sender could take the shared addresses. Port is where it would answer phones.
 	Ready bool   `cbor:"3,keyasint,omitempty"`

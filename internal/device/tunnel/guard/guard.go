@@ -139,6 +139,11 @@ func (g *Guards) Heard(gateway wire.Key, answer onlink.Answer) { g.asker.Heard(g
 // Learned returns the links that are known to be a subnet's own.
 func (g *Guards) Learned() netplan.Learned { return *g.learned.Load() }
 
+// LeadsTo is netplan.Plan.LeadsTo.
+func (g *Guards) LeadsTo(link int, hosts netip.Prefix) bool {
+	return g.inForce.Load().LeadsTo(link, hosts)
+}
+
 // IsHome reports whether some hosts that this device serves are all on a link.
 func (g *Guards) IsHome(link int, hosts netip.Prefix) bool {
 	return g.inForce.Load().IsHome(link, hosts)

@@ -113,6 +113,13 @@ func narrowestFirst(a, b netip.Prefix) int {
 	return cmp.Or(b.Bits()-a.Bits(), a.Addr().Compare(b.Addr()))
 }
 
+// LeadsTo reports whether the hosts are reached by a link, perhaps through a router.
+func (p Plan) LeadsTo(link int, hosts netip.Prefix) bool {
+	return slices.ContainsFunc(slices.Concat(p.Reaches, p.unproved), func(r Reach) bool {
+		return r.Hosts.Overlaps(hosts) && slices.Contains(r.Links, link)
+	})
+}
+
 // IsHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) IsHome(link int, hosts netip.Prefix) bool {
 	for _, r := range slices.Concat(p.Reaches, p.unproved) {

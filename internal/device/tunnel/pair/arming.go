@@ -44,7 +44,7 @@ type arming struct {
 	looked     time.Duration
 	// untold have just answered, and the partner has yet to hear of them. introduced are those that it has told of.
 	untold, introduced Landmarks
-	// keyed is the gateway that has given its keys in this run, and proved the partner that has proved the present links.
+	// keyed is the partner that has given its keys in this run, and proved the partner that has proved the present links.
 	keyed, proved wire.Key
 }
 
@@ -288,18 +288,18 @@ func guess(m members, b Berth) onlink.Guess {
 	return g
 }
 
-func (a *arming) wantsKeys(gateway wire.Key) bool {
+func (a *arming) wantsKeys(partner wire.Key) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.keyed != gateway
+	return a.keyed != partner
 }
 
 // keyBinding ties sealed keys to one pair.
-func keyBinding(gateway, standby wire.Key) []byte {
-	return slices.Concat([]byte("qmesh/phone-keys/1"), gateway[:], standby[:])
+func keyBinding(giver, taker wire.Key) []byte {
+	return slices.Concat([]byte("qmesh/phone-keys/1"), giver[:], taker[:])
 }
 
-// sealKeys encrypts a gateway's keys to its standby. It returns nil if the standby's key in the log is no usable one.
+// sealKeys encrypts keys to the partner. It returns nil if that one's key in the log is no usable one.
 func sealKeys(keys []*ecdh.PrivateKey, m members) []byte {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(m.partner.Tunnel[:])
 	if err != nil {
@@ -315,15 +315,15 @@ func (a *arming) takeKeys(sealed []byte, m members) {
 	if err != nil {
 		return
 	}
-	text, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.gateway.Key, m.self.Key), sealed)
+	text, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.partner.Key, m.self.Key), sealed)
 	if err != nil {
 		return
 	}
 	keys, err := store.ParseKeys(string(text))
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err == nil && a.keyed != m.gateway.Key {
-		a.keyed = m.gateway.Key
+	if err == nil && a.keyed != m.partner.Key {
+		a.keyed = m.partner.Key
 		a.phones.AddGatewayKeys(keys)
 		a.saver.Save()
 	}

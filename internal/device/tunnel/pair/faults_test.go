@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"crypto/ecdh"
 	"net/netip"
 	"slices"
 	"testing"
@@ -509,4 +510,33 @@ func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing
 	if w.run(5 * time.Second); !w.spare.seat.Astray() {
 		t.Error("a standby that was moved is at home")
 	}
+}
+
+func TestAGatewayGetsThePhonesKeyThatOnlyItsStandbyHas(t *testing.T) {
+	w := newWorld(t)
+	restored := w.far.keys[0]
+	w.spare.keys = append(w.spare.keys, restored)
+	w.boot(w.first)
+	w.run(5 * time.Second)
+	has := func(key *ecdh.PrivateKey) bool {
+		return slices.ContainsFunc(w.first.keys, func(held *ecdh.PrivateKey) bool { return held.Equal(key) })
+	}
+	if !has(restored) || has(w.spare.keys[0]) {
+		t.Errorf("it has the phones' key: %v, and the standby's own: %v", has(restored), has(w.spare.keys[0]))
+	}
+}
+
+func TestAStandbyWithNoWayToASubnetBehindTheRouterIsNotReady(t *testing.T) {
+	w := newWorld(t)
+	w.edit(roster.MemberEdit{Key: w.first.view.Self, AddRoutes: []netip.Prefix{secondLAN}})
+	w.first.seat.cfg.LeadsTo = func(int, netip.Prefix) bool { return true }
+	w.run(5 * time.Second)
+	if w.first.seat.Report().Ready || w.spare.seat.Report().Ready {
+		t.Error("it is called ready")
+	}
+	w.first.cut = true
+	w.run(5 * time.Second)
+	w.first.cut, w.first.holds, w.first.unopposed = false, false, 0
+	w.run(time.Minute)
+	w.leads(w.first, 3)
 }

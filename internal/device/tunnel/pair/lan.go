@@ -48,6 +48,8 @@ type lan struct {
 	links []Assigned
 	// unrouted are those of them that only phones use.
 	unrouted []Assigned
+	// beyond counts the routed subnets that it reaches through a router.
+	beyond int
 	// berths are for the shared addresses whose LANs it is on, and holds is true if it has those addresses.
 	berths []Berth
 	holds  bool
@@ -62,7 +64,16 @@ func (l lan) count() int {
 	for _, a := range l.links {
 		distinct[a.Masked()] = true
 	}
-	return len(distinct)
+	return len(distinct) + l.beyond
+}
+
+func (l *lan) countBeyond(gateway *roster.Member, leadsTo func(link int, hosts netip.Prefix) bool) {
+	for _, subnet := range gateway.Routes {
+		attached := slices.ContainsFunc(l.links, func(a Assigned) bool { return a.Overlaps(subnet) })
+		if !attached && slices.ContainsFunc(l.links, func(a Assigned) bool { return leadsTo(a.Index, subnet) }) {
+			l.beyond++
+		}
+	}
 }
 
 // routedBerths leaves out those that only phones use. Nothing is sent there in the clear, so they need no proof.

@@ -183,6 +183,7 @@ func (w *world) boot(n *node) {
 		Dir: n.dir, ARP: n, Forwards: func() bool { return !n.noForwarding }, Advertised: n.advertised, Strayed: func() {}, Stamps: wg.NewStamps(0, func() {}),
 		AnswerFrom: func(netip.Addr, int, netip.AddrPort) {},
 		TookLead:   func() { n.takeovers++ }, ReachesAfar: func(wire.Key) bool { return !n.noUplink },
+		LeadsTo:     func(int, netip.Prefix) bool { return false },
 		Assignments: assigned, IsHome: func(int, netip.Prefix) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.seat.arming.asker = w

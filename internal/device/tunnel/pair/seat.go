@@ -47,7 +47,9 @@ type Config struct {
 	// Assignments is as a rule the function of that name, and IsHome reports whether a link is the one that some served hosts are on.
 	Assignments func() []Assigned
 	IsHome      func(link int, hosts netip.Prefix) bool
-	ARP         Neighbourhood
+	// LeadsTo is also true if they lie behind a router there.
+	LeadsTo func(link int, hosts netip.Prefix) bool
+	ARP     Neighbourhood
 	// Forwards reports whether this machine would pass packets on to a subnet.
 	Forwards func() bool
 	// Advertised is true if the owner has given an address at which other sites reach this device.
@@ -223,6 +225,7 @@ func (s *Seat) tick() (seated bool) {
 		return false
 	}
 	found, forwards := survey(m.gateway, s.cfg.Assignments(), s.cfg.IsHome), s.cfg.Forwards()
+	found.countBeyond(m.gateway, s.cfg.LeadsTo)
 	v, now := s.cfg.View(), s.cfg.Clock.Now()
 	s.lookAfar(v, m, now.Boot)
 	s.mu.Lock()
@@ -397,7 +400,7 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 func (s *Seat) query(now time.Duration) envelope.Message {
 	query := s.nonce.query(now)
 	query.Index, query.Newest = envelope.WantsSite, s.cfg.View().Position
-	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.standing.standby && s.arming.wantsKeys(s.gateway.Key), Batch: s.told.Batch}
+	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.arming.wantsKeys(s.partner.Key), Batch: s.told.Batch}
 	return query
 }
 
@@ -441,11 +444,14 @@ func (s *Seat) Query(from wire.Key, query envelope.Message) {
 }
 
 func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
-	settled := s.standing.own.Leads || s.standing.partner.Leads
+	settled, keys := s.standing.own.Leads || s.standing.partner.Leads, s.cfg.Phones.GatewayKeys()
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
 	case query.Handover.WantsKeys && !s.standing.standby && s.canMove(now) && settled:
-		h.Keys = sealKeys(s.cfg.Phones.GatewayKeys(), s.members)
+		h.Keys = sealKeys(keys, s.members)
+	// The phones may know a key that only the standby has, from a backup or an earlier partner.
+	case query.Handover.WantsKeys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNotPartners):
+		h.Keys = sealKeys(keys[1:], s.members)
 	default:
 		h = s.mirror.next(s.cfg, query, now)
 	}
@@ -454,6 +460,10 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 		h.Site = s.site(h.Keys == nil && h.Batch == 0)
 	}
 	return h
+}
+
+func (s *Seat) isNotPartners(key *ecdh.PrivateKey) bool {
+	return wire.TunnelKey(key.PublicKey().Bytes()) != s.partner.Tunnel
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
@@ -473,7 +483,7 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 		return
 	}
 	h := reply.Handover
-	if s.standing.standby && h.Keys != nil {
+	if h.Keys != nil {
 		s.arming.takeKeys(h.Keys, s.members)
 	}
 	if h.Batch != s.told.Batch {

@@ -1,0 +1,8 @@
+# A pair was ready though only its standby had the phones' key
+
+- **Found by** an independent tester (a model) of standby gateways.
+- **How it showed.** Both machines were replaced, and the one with the restored key became the standby. The next takeover stopped every phone. So did rebuilding a promoted gateway from an old identity file.
+- **Cause.** Keys went only from a gateway to its standby.
+- **Fix.** Each asks the other. A standby gives every key but its own.
+- **Cost.** One more message when a gateway starts.
+- **Test.** `TestAGatewayGetsThePhonesKeyThatOnlyItsStandbyHas` in `internal/device/tunnel/pair`.
