@@ -170,3 +170,21 @@ With the fairer queue, orders and their repeats overfill each uplink for the fir
 The next design to try has a congested hub serve one link of each site, and leave the rest to the LAN. It is not built.
 
 The lapses under a flood were not run again. A lapse loses nothing: the device keeps only its tunnels to vouchers until it renews.
+
+## Handshakes that wait
+
+Counting the real hubs' bytes again showed that the links were not the main cause. Each hub took 500 dials in the first 15 s, and two thirds of its bytes then went by TCP.
+Every earlier rule told the callers to hold back, and they cannot hear that in time. The hub can decide by itself, as it hears the same callers by UDP.
+
+Each row is one run of `thin-hubs.yaml`, unchanged.
+
+| design | worst cut-off, s | devices behind at the end |
+|---|---|---|
+| before, twice | 15 and 10 | 139 and 149 |
+| handshakes wait 8 s if their address was heard in the last 0.5 s | 7 | 11 |
+| and a congested hub announces entries in place of pushing them, and is asked one at a time (on full cores) | 8 | 116 |
+| no announcing; once any handshake waits, the last 24 s count | 7 | 0 |
+| **and they go on waiting while the hub is congested** (shipped) | 5 | 0 |
+
+Announcing was a wrong guess. Vouchers need an entry before they can seal it, and the round trips for it doubled the time to the seal.
+In the last run the slowest device had all three entries after 50 s. Leases under a flood were not run again.

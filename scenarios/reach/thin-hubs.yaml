@@ -1,5 +1,4 @@
 # Target: 30 s when the uplinks of all four hubs have shrunk to 256 kbit/s, and three removals follow each other.
-# It meets that, and fails never-lost, since the entries take minutes.
 version: 1
 name: thin-hubs
 seed: 1

@@ -174,6 +174,9 @@ func (r *Replica) pullAt(l *link) time.Duration {
 	if l.following || l.notBefore == 0 {
 		return l.notBefore
 	}
+	if r.soleFeed && r.spares(l) {
+		return l.notBefore + congestedPatience
+	}
 	return max(l.notBefore, min(r.fedAt+busyFeed, l.notBefore+busyGrace))
 }
 

@@ -85,7 +85,7 @@ func (r *Replica) fetch() {
 	r.takeOffers()
 	r.fetchFrom(true)
 	r.fetchFrom(false)
-	if r.hint != (wire.Key{}) && r.due(r.hintAt) {
+	if r.hint != (wire.Key{}) && r.due(r.hintAt) && !r.awaitsSpared() {
 		r.sendDirect(r.hint, r.pullMessage(nil, directBudget))
 		r.hint = wire.Key{}
 	}
@@ -147,6 +147,9 @@ func (r *Replica) fetchFrom(members bool) {
 
 func (r *Replica) ask(l *link, budget int) {
 	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
+	if r.spares(l) {
+		l.patience = congestedPatience
+	}
 	if r.bringsList(l) {
 		r.draw(l)
 	}

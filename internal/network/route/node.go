@@ -48,11 +48,12 @@ type Node struct {
 	hails  map[Hop]*lan.Beacon
 
 	// links is the last that was set, and silent its Silent.
-	links  Links
-	silent map[wire.Key]bool
-	self   self
-	limits limits
-	moves  int
+	links   Links
+	silent  map[wire.Key]bool
+	self    self
+	limits  limits
+	callers callers
+	moves   int
 	// crowd counts the neighbours that have a tunnel to this device, and is 0 if they are few.
 	crowd int
 
@@ -66,7 +67,7 @@ func New(cfg Config, now time.Duration) *Node {
 		cfg: cfg, loopback: cfg.Listen.Addr().IsLoopback(), secret: randomBytes(cfg.Rand), site: lan.New(cfg.Key, cfg.Log, cfg.Rand),
 		now: epoch + now, view: cfg.View(), stats: Stats{Drops: map[wire.Refusal]uint64{}},
 		peers: map[packet.ID]*peer{}, owners: map[Hop]*peer{}, presumed: map[Hop]*peer{}, hails: map[Hop]*lan.Beacon{},
-		limits: newLimits(cfg.Rand.Uint64()), started: epoch + now, deadline: epoch + now,
+		limits: newLimits(cfg.Rand.Uint64()), callers: newCallers(), started: epoch + now, deadline: epoch + now,
 	}
 	n.dir, n.cfg.Saved = directory.New(cfg.Config, n.site, n.now, n.view), nil
 	return n
@@ -196,6 +197,7 @@ func (n *Node) broadcast(beacon packet.Packet, ok bool) {
 func (n *Node) chores() {
 	n.dir.Review()
 	n.countCrowd()
+	n.forgetCallers()
 	n.describe()
 	if own := n.findOwnWayOut(); own != n.self.ownWayOut {
 		n.self.ownWayOut, n.out.Changed = own, true

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,7 @@ func (m *Mux) listenTCP() (err error) {
 	if m.tls, err = TLSConfig(m.config.Key); err != nil {
 		return err
 	}
-	m.tls.GetConfigForClient = refuseAbandoned
+	m.tls.GetConfigForClient = m.awaitTurn
 	required := map[uint16]bool{m.socket.Port(): false}
 	for _, s := range m.config.Advertise {
 		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
@@ -86,6 +87,29 @@ func refuseAbandoned(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, errAbandoned
 	}
 	return nil, nil
+}
+
+// awaitTurn holds a handshake for as long as the node says.
+func (m *Mux) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if _, err := refuseAbandoned(hello); err != nil {
+		return nil, err
+	}
+	conn := hello.Conn.(*corked).Conn
+	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	for waited := false; ; waited = true {
+		var wait time.Duration
+		m.step(func(now time.Duration) { wait = m.node.HandshakeWait(now, remote.Addr().Unmap(), waited) })
+		if wait == 0 {
+			return nil, conn.SetReadDeadline(time.Time{})
+		}
+		if err := conn.SetReadDeadline(time.Now().Add(wait)); err != nil {
+			return nil, err
+		}
+		// A caller sends nothing until it is answered, so this ends early only if it hangs up.
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, errAbandoned
+		}
+	}
 }
 
 func (m *Mux) accept(l net.Listener) {

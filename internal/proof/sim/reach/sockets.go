@@ -2,6 +2,7 @@ package reach
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -192,6 +193,10 @@ func (d *stack) closeStream(hop route.Hop) {
 	if s := d.find(func(o *stream) bool { return o.hop == hop }); s != nil {
 		d.remove(s)
 	}
+}
+
+func (d *stack) HandshakeWait(from netip.Addr, waited bool) time.Duration {
+	return d.routes.HandshakeWait(d.now(), from, waited)
 }
 
 func (d *stack) Opened(c *simnet.Conn) {

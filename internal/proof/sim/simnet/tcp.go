@@ -94,6 +94,8 @@ type Conn struct {
 	portUntil time.Duration
 	// hungUp is set once the kernel knows that the other end has closed.
 	hungUp bool
+	// waited is set once a Doorman has put off the handshake.
+	waited bool
 
 	expected int
 	early    map[int]pending
@@ -332,6 +334,9 @@ func (c *Conn) read(program Program, p pending) {
 			c.end()
 			return
 		}
+		if c.putOff(program, p) {
+			return
+		}
 		h.Spend(h.Processor.Handshake)
 		c.write(welcome, nil, serverHello)
 	case welcome:
@@ -346,4 +351,22 @@ func (c *Conn) read(program Program, p pending) {
 	case fin:
 		c.fail()
 	}
+}
+
+// A Doorman is a Program that may keep a handshake waiting. It is asked again after each wait.
+type Doorman interface {
+	HandshakeWait(from netip.Addr, waited bool) time.Duration
+}
+
+func (c *Conn) putOff(program Program, hello pending) bool {
+	doorman, ok := program.(Doorman)
+	if !ok {
+		return false
+	}
+	h, wait := c.nic.host, doorman.HandshakeWait(c.Remote.Addr(), c.waited)
+	if wait > 0 {
+		c.waited = true
+		h.net.After(wait, func() { h.run(func(program Program) { c.read(program, hello) }) })
+	}
+	return wait > 0
 }
