@@ -69,6 +69,7 @@ func TestAClashingHomeKeepsItsRouterAndResolverAndNoMore(t *testing.T) {
 	awaitGreeter(t, laptop.Host, "192.168.1.50:104", aRefusal) // which is the laptop's own address too
 
 	laptop.Daemon.Stop(os.Kill)
+	mustBeRefused(t, laptop.Host, "192.168.1.50:104")
 	uplinkWorks()
 	reboot(laptop)
 	laptop.Shell("ip addr flush dev eth1")

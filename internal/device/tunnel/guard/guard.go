@@ -257,7 +257,7 @@ func (g *Guards) Obstacles(host netip.Addr) (texts, suspected []string) {
 			texts = append(texts, o.Text)
 		}
 	}
-	if onLinux && slices.Contains(g.inForce.Load().Borrowed, host) {
+	if hasFilter && slices.Contains(g.inForce.Load().Borrowed, host) {
 		texts = append(texts, fmt.Sprintf("the local network has given %s to this machine itself: call the clinic's machine by its name or its unique address. "+
 			"If this machine has taken its place, run 'qmesh local subnet %[1]s/32 LINK'", host))
 	}

@@ -118,7 +118,7 @@ func (f *Filter) Apply(plan netplan.Plan) (filtered bool, err error) {
 	plan.Warnings, plan.Obstacles, plan.Since = nil, nil, policy.Since{}
 	f.called = f.called || len(plan.Neighbours) > 0
 	lasting := plan
-	lasting.Live, lasting.Port, lasting.Proved, lasting.Onward, lasting.Borrowed = nil, 0, nil, nil, nil
+	lasting.Live, lasting.Port, lasting.Proved, lasting.Onward = nil, 0, nil, nil
 	if f.touched.Swap(false) {
 		f.lasting, f.translated = nil, nil
 		if !f.owned {

@@ -273,9 +273,6 @@ func (r ruleset) mayLeave() []phrase {
 
 // toBorrowed keeps this machine's programs from taking it for a routed machine with its address.
 func (r ruleset) toBorrowed() (rules []phrase) {
-	if !r.live {
-		return nil
-	}
 	for _, own := range r.Borrowed {
 		rules = append(rules, only(rule(to.loopback(), to.host(own)), []phrase{rule(fromDaemon, accept), back})...)
 	}

@@ -59,7 +59,7 @@ type Plan struct {
 	Port, ProofPort uint16
 	Proved          []Network
 	// Borrowed are this machine's own addresses that mean a machine in a routed subnet. No route can lead them
-	// into the tunnel, so a process refuses them, or this machine would answer in that one's place.
+	// into the tunnel, so the filter refuses them, or this machine would answer in that one's place.
 	Borrowed []netip.Addr
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
@@ -277,14 +277,14 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 	}
 }
 
-// borrows reports whether an uplink has given this machine an address that it knows as another's, with no sign that it has
+// borrows reports whether an uplink has given this machine an address that is or may be another's, with no sign that it has
 // taken that machine's place. A server must go on calling itself where its gateway is dead, or is on another LAN and proves nothing.
 func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
 	holds := func(n Network) bool { return n.Prefix.Contains(local.Own) }
 	named := func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name }
 	visited := slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Hosts.Contains(local.Own) })
 	switch {
-	case !visited && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
+	case !visited && !p.travels(s.Places) && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
 		return false
 	case slices.ContainsFunc(p.Proved, holds), slices.ContainsFunc(s.Settings.Subnets, named):
 		return false
@@ -292,6 +292,16 @@ func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(local.Own) })
+}
+
+// travels reports whether the machine has been proved at some clinic, and has none of the addresses that it had there.
+func (p *Plan) travels(places []Proof) bool {
+	for _, local := range p.Neighbours {
+		if slices.ContainsFunc(places, func(place Proof) bool { return place.Own == local.Own }) {
+			return false
+		}
+	}
+	return len(places) > 0
 }
 
 // ClearsCallers reports whether a new proof has shown that whoever can call this machine from a fenced address is the clinic's.

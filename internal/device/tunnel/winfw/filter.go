@@ -55,6 +55,7 @@ const (
 	ownHosts
 	opening
 	daemonPort
+	borrowed
 )
 
 // Action returns what the filters of this weight do.

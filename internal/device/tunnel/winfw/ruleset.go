@@ -82,6 +82,9 @@ func (r *ruleset) guardFlows() {
 	if r.hasTunnel() {
 		r.add(Dynamic, opening, Match{LUID: r.on(r.Tunnel)}, Connect, Accept)
 	}
+	for _, own := range r.Borrowed {
+		r.add(Persistent, borrowed, Match{Remote: one(netplan.Single(own))}, Connect)
+	}
 	for _, n := range r.Neighbours {
 		r.add(Persistent, neighbour, Match{Remote: one(n.Prefix), LUID: r.on(n.Link.Index)}, Accept)
 	}
