@@ -20,7 +20,8 @@ type FileStamp [16]byte
 // If store fails and has recorded it all the same, the file is a copy, which errs on the safe side.
 func Stamp(file string, store func(FileStamp) error) error {
 	name := file + "." + stampPrefix + rand.Text()[:8]
-	err := os.WriteFile(name, nil, 0o644) //nolint:gosec // it is empty, and one that root made must not stop a backup
+	err := os.WriteFile(name, nil, 0o600)
+	_ = os.Chmod(name, 0o644) //nolint:gosec // it is empty, and one that root made must not stop a backup. FAT has no modes
 	stamp, idErr := stampOf(name)
 	if err = errors.Join(err, idErr, SyncDir(filepath.Dir(file))); err == nil {
 		err = store(stamp)

@@ -36,3 +36,13 @@ func TestTheUnitLeavesItsOwnFilesAlone(t *testing.T) {
 		t.Error("a start of the service changes the stamp")
 	}
 }
+
+func TestAnAdminCanReadTheStampThatItsAgentMade(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "admin.key.votes")
+	defer unix.Umask(unix.Umask(0o077))
+	check(t, Stamp(file, func(FileStamp) error { return nil }))
+	info, err := os.Stat(stampsBeside(file)[0])
+	if check(t, err); info.Mode()&0o004 == 0 {
+		t.Errorf("its mode is %v", info.Mode())
+	}
+}
