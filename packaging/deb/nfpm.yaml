@@ -31,6 +31,7 @@ contents:
   - {src: "${STAGE}/signer/*", dst: /usr/share/qmesh/signer/, expand: true}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
+  - {src: packaging/deb/qmesh.pkla, dst: /var/lib/polkit-1/localauthority/10-vendor.d/60-qmesh.pkla}
   - {src: packaging/deb/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/60-qmesh.conf}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/qmesh/examples/alerts.yml}
   - {src: docs/*/*.md, dst: /usr/share/doc/qmesh}
