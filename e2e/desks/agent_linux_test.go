@@ -30,13 +30,14 @@ func TestAnInstalledAgentServesTheHelpdeskAndItsAdminGetsOnlyADigest(t *testing.
 	units, err := filepath.Abs("../../packaging/deb")
 	here.must(err)
 	h.Write("systemctl", agentManager)
+	h.Write("systemd-creds", "#!/bin/sh\necho \"$@\" >>/run/calls\nexec /usr/bin/systemd-creds \"$@\"\n")
 	h.Write("hook", "http://127.0.0.1:8099/admin1\n")
 	h.Write("machine-id", strings.Repeat("1", 32)+"\n")
 	hostKey, err := os.MkdirTemp("/var/tmp", "qmesh") // systemd-creds keeps none in memory
 	here.must(err)
 	t.Cleanup(func() { here.must(os.RemoveAll(hostKey)) })
 	h.Shell(`mount -t tmpfs none /var/lib; mount -t tmpfs none /etc/systemd/system; mount --bind machine-id /etc/machine-id
-		mkdir /run/bin /var/lib/systemd; mount --bind ` + hostKey + ` /var/lib/systemd; install systemctl ` + program + ` /run/bin`)
+		mkdir /run/bin /var/lib/systemd; mount --bind ` + hostKey + ` /var/lib/systemd; install systemctl systemd-creds ` + program + ` /run/bin`)
 	t.Cleanup(func() {
 		logs, _ := h.Try("sh", "-c", "kill $(cat /run/agent.pid); cat /run/agent.log")
 		t.Log(logs)
@@ -54,7 +55,7 @@ func TestAnInstalledAgentServesTheHelpdeskAndItsAdminGetsOnlyADigest(t *testing.
 		! echo guess | qmesh agent --install --delegates --key home/admin1.key --yes && [ ! -e /run/calls ] || exit
 		echo open-sesame | qmesh agent --install --delegates --key home/admin1.key --yes
 		cp /run/unit /run/qmesh-agent.service; systemd-analyze verify --man=no /run/qmesh-agent.service`)
-	rig.WantText(t, run("cat /run/calls"), "enable qmesh-agent")
+	rig.WantText(t, run("cat /run/calls"), "enable qmesh-agent", "encrypt --tpm2-pcrs= ") // there is no TPM here to bind it
 	if strings.Contains(run("cat /run/unit"), "open-sesame") {
 		t.Error("the unit shows the passphrase")
 	}

@@ -60,7 +60,8 @@ func (a *app) sealPassphrase(ctx context.Context, keyFile string) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	seal := exec.CommandContext(ctx, "systemd-creds", "encrypt", "--pretty", "--name=passphrase", "-", "-")
+	// By default a TPM would refuse it after an update of Secure Boot's keys.
+	seal := exec.CommandContext(ctx, "systemd-creds", "encrypt", "--tpm2-pcrs=", "--pretty", "--name=passphrase", "-", "-")
 	seal.Stdin, seal.Stderr = strings.NewReader(passphrase+"\n"), a.Stderr
 	credential, err := seal.Output()
 	if err != nil {
