@@ -14,13 +14,15 @@ import (
 type departures struct {
 	// present are the networks whose machines may have begun flows with this one, and left those that have gone since.
 	present, left []netplan.Network
+	// unproved are those of them to which packets may still be queued.
+	unproved []netplan.Network
 }
 
 // lose notes the proofs whose links have shown signs of a move.
 func (d *departures) lose(was, now []netplan.Proof) {
 	for _, p := range was {
 		if !slices.ContainsFunc(now, func(kept netplan.Proof) bool { return kept.Hosts == p.Hosts && kept.Link == p.Link }) {
-			d.left = append(d.left, p.Network())
+			d.left, d.unproved = append(d.left, p.Network()), append(d.unproved, p.Network())
 		}
 	}
 }
@@ -41,5 +43,17 @@ func (d *departures) follow(plan netplan.Plan, n netplan.Neighbourhood, extent *
 		return []string{fmt.Sprintf("cannot end the flows of a network that this machine has left: %v", err)}
 	}
 	d.left = nil
+	return nil
+}
+
+// finish comes once the guards have closed the networks.
+func (d *departures) finish() (problems []string) {
+	if len(d.unproved) == 0 {
+		return nil
+	}
+	if err := dropQueued(d.unproved...); err != nil {
+		return []string{fmt.Sprintf("cannot drop the packets for a network that this machine has left: %v", err)}
+	}
+	d.unproved = nil
 	return nil
 }

@@ -106,7 +106,7 @@ func (k *keeper) enforce(s netplan.Situation) []netplan.Obstacle {
 			k.plan.Warnings = append(k.plan.Warnings, fmt.Sprintf("cannot list the local networks: %v", k.scanErr))
 		}
 		problems := k.departures.follow(k.plan, k.local, k.extent)
-		k.problems = append(problems, k.host.apply(k.plan)...)
+		k.problems = slices.Concat(problems, k.host.apply(k.plan), k.departures.finish())
 		k.names.Follow(k.plan, k.host.generation())
 	}
 	obstacles := slices.Clone(k.plan.Obstacles)

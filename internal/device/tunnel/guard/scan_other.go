@@ -53,6 +53,8 @@ func (l *lookout) generation() int {
 	return l.device.Generation()
 }
 
+func dropQueued(...netplan.Network) error { return nil }
+
 func endFlows(netplan.Plan, []netplan.Network) error { return nil }
 func forwards() bool                                 { return false }
 

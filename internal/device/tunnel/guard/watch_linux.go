@@ -97,7 +97,7 @@ func (o *onlooker) look(h *host, f netplan.Fence) (problems []string) {
 			continue
 		}
 		if !slices.Contains(o.vetoed, p) {
-			if err := linuxfw.Veto(p.Network()); err != nil {
+			if err := errors.Join(linuxfw.Veto(p.Network()), dropQueued(p.Network())); err != nil {
 				problems = append(problems, fmt.Sprintf("cannot close %s, which is no longer proved: %v", p.Hosts, err))
 				continue
 			}
