@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxConnections bounds what one listener carries at once. More wait to be accepted.
+	// MaxConnections bounds what one listener or Relay carries at once for one caller.
 	MaxConnections = 4096
 	dialTimeout    = 30 * time.Second
 	acceptPause    = 100 * time.Millisecond
@@ -43,7 +43,10 @@ func Streams(ctx context.Context, l net.Listener, dial Dialer, log *slog.Logger)
 }
 
 // A Relay carries flows to hosts behind this device.
-type Relay struct{ datagrams flowTable }
+type Relay struct {
+	datagrams flowTable
+	streams   callers
+}
 
 // Carry carries one flow, which it accepts only if it can open the far side.
 func (r *Relay) Carry(ctx context.Context, proto string, accept func() (net.Conn, error), dial Dialer) {
@@ -59,7 +62,7 @@ func (r *Relay) Carry(ctx context.Context, proto string, accept func() (net.Conn
 	if proto == "udp" {
 		r.datagrams.splice(ctx, near, far)
 	} else {
-		splice(ctx, near, far)
+		r.streams.serve(near, func() { splice(ctx, near, far) })
 	}
 }
 
@@ -67,7 +70,8 @@ func (r *Relay) Carry(ctx context.Context, proto string, accept func() (net.Conn
 func AcceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	slots := make(chan struct{}, MaxConnections)
+	var turns callers
+	slots := make(chan struct{}, MaxConnections+2*spare)
 	for {
 		c, err := l.Accept()
 		if err != nil {
@@ -82,7 +86,7 @@ func AcceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 			defer func() { <-slots }()
 			defer c.Close()
 			defer context.AfterFunc(ctx, func() { abort(c) })()
-			handle(c)
+			turns.serve(c, func() { handle(c) })
 		})
 	}
 }

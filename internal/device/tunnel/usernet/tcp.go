@@ -66,6 +66,9 @@ func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 // Evicted ends with Stack.Evict, so that whoever copies from c can stop even while blocked on its other side.
 func (c conn) Evicted() context.Context { return c.evicted }
 
+// RemoteAddr outlasts a reset, which gonet's does not.
+func (c conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.id.remote) }
+
 func (c conn) Close() error {
 	c.layer.open.remove(c.endpoint)
 	return c.TCPConn.Close()
