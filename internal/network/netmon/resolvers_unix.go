@@ -14,9 +14,17 @@ import (
 var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
 // Resolvers returns the machine's name servers and its search domains. It fails if this process cannot open any file just now.
-func Resolvers() (servers []netip.Addr, search []string, _ error) {
+func Resolvers() (servers []netip.Addr, search []string, _ error) { return readResolvers(resolverFiles) }
+
+// FirstResolvers returns those that the machine's programs ask. The others stand behind a local stub.
+func FirstResolvers() []netip.Addr {
+	servers, _, _ := readResolvers(resolverFiles[:1]) // Resolvers fails too
+	return servers
+}
+
+func readResolvers(files []string) (servers []netip.Addr, search []string, _ error) {
 	var r resolvers
-	for _, file := range resolverFiles {
+	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if starved := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); starved { // otherwise the system has no such file
 			return nil, nil, err

@@ -94,3 +94,9 @@ func MACs() map[Neighbour]net.HardwareAddr {
 	}
 	return macs
 }
+
+// FirstResolvers returns those that the machine's programs ask, which here is all.
+func FirstResolvers() []netip.Addr {
+	servers, _, _ := Resolvers() // which tells of a failure
+	return servers
+}

@@ -39,20 +39,32 @@ func forward(ctx context.Context, r *roster.Roster, network string, query, refus
 	servers = slices.DeleteFunc(servers, func(a netip.Addr) bool {
 		return slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == a })
 	})
-	var at []netip.AddrPort
+	var at, behind []netip.AddrPort
+	first := netmon.FirstResolvers()
 	for _, server := range servers {
-		at = append(at, netip.AddrPortFrom(server, names.Port))
+		if slices.Contains(first, server) {
+			at = append(at, netip.AddrPortFrom(server, names.Port))
+		} else {
+			behind = append(behind, netip.AddrPortFrom(server, names.Port))
+		}
 	}
-	return askInTurn(ctx, at, network, query, refusal)
+	return askInTurn(ctx, at, network, query, refusal, behind...)
 }
 
-func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte) []byte {
+// askInTurn goes on to the servers behind a local stub, unless that has failed: it may have found their answer forged.
+func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte, behind ...netip.AddrPort) []byte {
 	refusal[3] &^= codeMask
 	ctx, cancel := context.WithTimeout(ctx, silentUpstreams*upstreamPatience)
 	defer cancel()
-	for _, server := range servers {
+	doubted := false
+	for i, server := range slices.Concat(servers, behind) {
+		if doubted && i == len(servers) {
+			break
+		}
 		switch answer := exchange(ctx, network, server, query); {
-		case !bytes.HasPrefix(answer, query[:2]), len(answer) < headerSize, refused(answer), failed(answer):
+		case !bytes.HasPrefix(answer, query[:2]), len(answer) < headerSize, refused(answer):
+		case failed(answer):
+			doubted = true
 		case network == "udp" && len(answer) > maxDatagram:
 			refusal[2] |= truncatedFlag
 			return refusal

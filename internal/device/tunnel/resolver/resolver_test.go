@@ -89,9 +89,9 @@ func TestANewConnectionDisplacesTheOldest(t *testing.T) {
 	}
 }
 
-func TestAQueryGoesOnPastAResolverThatRefuses(t *testing.T) {
-	var servers []netip.AddrPort
-	for _, code := range []dns.RCode{dns.RCodeRefused, dns.RCodeServerFailure, dns.RCodeNameError} {
+// answering returns servers that each answer one query, with a code.
+func answering(t *testing.T, codes ...dns.RCode) (servers []netip.AddrPort) {
+	for _, code := range codes {
 		c, err := net.ListenPacket("udp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -105,6 +105,20 @@ func TestAQueryGoesOnPastAResolverThatRefuses(t *testing.T) {
 			_, _ = c.WriteTo(message[:n], from)
 		}()
 	}
+	return servers
+}
+
+func TestAQueryDoesNotGoBehindAStubThatHasFailedIt(t *testing.T) {
+	for stub, want := range map[dns.RCode]dns.RCode{dns.RCodeServerFailure: dns.RCodeServerFailure, dns.RCodeRefused: dns.RCodeSuccess} {
+		answer := askInTurn(t.Context(), answering(t, stub), "udp", framedQuery()[2:], framedQuery()[2:], answering(t, dns.RCodeSuccess)...)
+		if code := dns.RCode(answer[3]); code != want {
+			t.Errorf("after the stub's %v the phone gets %v", stub, code)
+		}
+	}
+}
+
+func TestAQueryGoesOnPastAResolverThatRefuses(t *testing.T) {
+	servers := answering(t, dns.RCodeRefused, dns.RCodeServerFailure, dns.RCodeNameError)
 	if code := dns.RCode(askInTurn(t.Context(), servers, "udp", framedQuery()[2:], framedQuery()[2:])[3]); code != dns.RCodeNameError {
 		t.Errorf("the phone gets %v", code)
 	}
