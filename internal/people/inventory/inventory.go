@@ -18,6 +18,8 @@ import (
 const (
 	MaxBytes = 64 << 20
 	MaxRows  = 100_000
+	// maxCells bounds the reader, which takes about 100 bytes for each cell of a row.
+	maxCells = 1 << 16
 	// maxPreamble is how many rows may stand above the header.
 	maxPreamble = 50
 )
@@ -104,6 +106,11 @@ func Parse(text string) (Table, error) {
 		return Table{}, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
 	}
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	for line := range strings.Lines(text) {
+		if len(line) > maxCells && strings.Count(line, ",")+strings.Count(line, ";")+strings.Count(line, "\t") >= maxCells {
+			return Table{}, fmt.Errorf("%w: a line of an inventory holds at most %d cells", wire.ErrOversized, maxCells)
+		}
+	}
 	for _, comma := range ",;\t" {
 		r := csv.NewReader(strings.NewReader(text))
 		r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = comma, -1, comma != '\t'

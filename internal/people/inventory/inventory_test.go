@@ -60,6 +60,7 @@ func TestRefusals(t *testing.T) {
 		"request,tag,tags\nr,a,b\n":      wire.ErrMalformed,
 		"request,name\nr,\"open\nr2,b\n": wire.ErrMalformed,
 		"request\n" + strings.Repeat("r\n", MaxRows+1): wire.ErrOversized,
+		"request\nr" + strings.Repeat(",", 1<<20):      wire.ErrOversized,
 	} {
 		if _, err := Parse(text); !errors.Is(err, want) {
 			t.Errorf("%.30q: got %v, want %v", text, err, want)
