@@ -14,7 +14,9 @@ import (
 var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
 // Resolvers returns the machine's name servers and its search domains. It fails if this process cannot open any file just now.
-func Resolvers() (servers []netip.Addr, search []string, _ error) { return readResolvers(resolverFiles) }
+func Resolvers() (servers []netip.Addr, search []string, _ error) {
+	return readResolvers(resolverFiles)
+}
 
 // FirstResolvers returns those that the machine's programs ask. The others stand behind a local stub.
 func FirstResolvers() []netip.Addr {
