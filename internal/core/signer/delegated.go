@@ -30,6 +30,28 @@ func (s *Session) AwaitedGrant() (id wire.Hash, ok bool) {
 	return id, false
 }
 
+// endsARenewal refuses the second of two concurrent grants to one delegate, since the log would keep neither.
+func (b *board) endsARenewal(item Item, beside func() []Item) error {
+	c := item.Change()
+	if c.Delegate == nil {
+		return nil
+	}
+	before, ahead := b.Tip.Roster, true
+	for _, other := range beside() {
+		ahead = ahead && other.id != item.id
+		if g := other.Change().Delegate; g != nil && g.Key == c.Delegate.Key && (ahead || other.Settled()) {
+			before, _ = before.Apply(other.Change())
+		}
+	}
+	after, _ := before.Apply(c)
+	_, had := before.Delegation(c.Delegate.Key)
+	if _, has := after.Delegation(c.Delegate.Key); had && !has {
+		return fmt.Errorf("%w: another change delegates to %s too, and the two together would end the delegation; reject one, or propose this afresh once that is accepted",
+			roster.ErrOverruled, c.Delegate.Name)
+	}
+	return nil
+}
+
 // notAnAdmin says what the session's key is instead.
 func (s *Session) notAnAdmin() error {
 	self := s.rules.Self

@@ -620,3 +620,19 @@ func TestApprovingAllCoversALeaverWhoseNewDeviceWasNeverAdded(t *testing.T) {
 		t.Errorf("it leaves out %+v", left)
 	}
 }
+
+func TestTwoRenewalsThatCrossDoNotEndTheDelegation(t *testing.T) {
+	h := newHelpdesk(t, 5)
+	dark := h.mesh.Clone()
+	h.propose(1, h.mesh, chaintest.Delegate(6, h.time().Add(time.Hour)))
+	h.propose(9, dark, chaintest.Delegate(7, h.time().Add(time.Hour)))
+	h.sync(dark)
+	for range 3 {
+		for admin := 2; admin <= 8; admin++ {
+			_ = h.tryApprove(admin, h.mesh, "")
+		}
+	}
+	if g, ok := h.mesh.Roster().Delegation(chaintest.Helpdesk.Public()); !ok || g.Uses == 5 {
+		t.Errorf("the delegation is %+v", g)
+	}
+}
