@@ -41,9 +41,10 @@ func (w *world) restoreVouchers() {
 }
 
 // attend answers a restored voucher's challenge, with the votes from before a sitting.
+// In other storms than those of restores, only one of two vouchers may need that, and gets it in the calm.
 func (a *admin) attend(at *node) {
 	w := a.w
-	if !w.Restores || !at.usable() {
+	if !at.usable() || !w.Restores && (w.net.stormy || len(at.view.Roster.Authority().Sealers()) != 2) {
 		return
 	}
 	challenge, _ := at.r.Challenge()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
@@ -46,4 +47,17 @@ func runRestores(seed uint64, trace io.Writer) Result {
 	s.Vouchers, s.Restores = pick(w.rng, 1, 1, 2, 3, 4), true
 	s.Liars, s.Cheats, s.Wild, s.OldDisks, s.Backups, s.Reseats, s.LostAdmins = 0, 0, false, false, false, false, false
 	return w.run(s)
+}
+
+func TestTheAdminsWakeOneOfTwoVouchersInTheCalm(t *testing.T) {
+	w := newWorld(1, nil)
+	r := w.play(func() {
+		w.populate(scenario{shape: shape{Admins: 1, Vouchers: 2, Lease: time.Hour}, Latency: time.Millisecond, Pace: time.Second})
+		w.rest()
+		w.loseDisk(w.nodes[0])
+		w.calm()
+	})
+	if r.Failure != nil || r.Seen["attendances"] == 0 {
+		t.Errorf("%d attendances: %v", r.Seen["attendances"], r.Failure)
+	}
 }
