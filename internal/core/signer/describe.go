@@ -203,7 +203,13 @@ func (d *describer) rule(rule roster.Rule) string {
 			d.key(key)
 		}
 	}
-	return policy.FormatRule(d.r, rule)
+	text := policy.FormatRule(d.r, rule)
+	for _, key := range []wire.Key{rule.From.Device, rule.To.Device} {
+		if gone, ok := d.r.RemovedDevice(key); ok && gone.Name != "" { // the line's keys tell it from a namesake
+			text = strings.ReplaceAll(text, "device:"+key.Short(), "device:"+gone.Name)
+		}
+	}
+	return text
 }
 
 // DeviceName returns the name of a member or a removed device, or else says which key it has.
