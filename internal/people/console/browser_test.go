@@ -176,3 +176,16 @@ func TestASearchFindsAnOwnersDevices(t *testing.T) {
 	tab.Do(chromedp.SendKeys("#search", "ann lee"))
 	tab.See("1 to 1 of 1 device", "owner: Ann Lee")
 }
+
+func TestALongNameLeavesRoomForTheOtherColumns(t *testing.T) {
+	t.Parallel()
+	tab, url := open(t, new(coop))
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Devices")
+	tab.Do(chromedp.EmulateViewport(1280, 900))
+	tab.Do(chromedp.SendKeys("#search", "www"))
+	tab.See("1 to 1 of 1 device")
+	if browser.Read(tab, chromedp.Evaluate[bool](`((card) => card.scrollWidth > card.clientWidth)(document.querySelector("#devices-view .card:has(table)"))`)) {
+		t.Error("the notes are out of view")
+	}
+}

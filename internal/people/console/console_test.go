@@ -87,6 +87,7 @@ func (c *coop) Devices(context.Context) (all []api.Device, _ error) {
 		all = append(all, d)
 	}
 	all[500].Owner = "Ann Lee"
+	all[501].Name = strings.Repeat("w", 63)
 	all[1].Quarantined = c.quarantine.Load()
 	all[2].Expires, all[2].Expired = time.Date(2020, 6, 15, 12, 0, 0, 0, time.UTC), true
 	all[4].Expires = time.Date(2099, 6, 15, 12, 0, 0, 0, time.UTC)

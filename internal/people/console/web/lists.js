@@ -54,7 +54,7 @@ export async function devices(status, argument) {
     seen.asked && el("p.muted", `Last seen is as the gateways told it at ${moment(seen.asked)}.`),
     seen.silent?.length > 0 && el("div.muted", "These gateways did not answer:", pills(seen.silent, 8, "warn")),
     table(["Name", "Address", "Networks", "Key", "Last seen", "Release", "Notes"],
-      page.map((d) => [d.name, el("code", d.address), pills(d.networks, 3), short(d.key), ...sighting(d), notes(d)])),
+      page.map((d) => [el("div.name", d.name), el("code", d.address), pills(d.networks, 3), short(d.key), ...sighting(d), notes(d)])),
     el("div.spread",
       el("p.muted", `${number(start + 1)} to ${number(start + page.length)} of ${count(found.length, "device")}`),
       el("p",
