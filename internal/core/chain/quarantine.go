@@ -73,6 +73,9 @@ func (l *Ledger) maySuspend(r *roster.Roster, admin wire.Key) bool {
 	return r.Authority().IsAdmin(admin) && (l.proofs[admin] == nil || r.Format() < convictFormat)
 }
 
+// takeBackFormat is the first in which an admin who takes a signature back is not one of the quorum that overrules that admin.
+const takeBackFormat = 5
+
 // released reports whether a quorum has rejected an admin's signature against a key. That signature
 // still counts towards the removal, and never again towards a suspension.
 //
@@ -84,6 +87,9 @@ func (l *Ledger) released(r *roster.Roster, key, signer wire.Key) bool {
 	}
 	a := r.Authority()
 	words := lists.Filter(l.WithdrawalsFor(key), func(w Withdrawal) bool { return has(w.Opposes, signer) && a.IsAdmin(w.Admin) })
+	if r.Format() >= takeBackFormat {
+		words = slices.DeleteFunc(words, func(w Withdrawal) bool { return w.Admin == signer })
+	}
 	if len(words) == 0 {
 		return false
 	}

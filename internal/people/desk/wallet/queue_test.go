@@ -20,8 +20,10 @@ type office struct {
 	records [][]byte
 }
 
-func newOffice(t *testing.T) *office {
-	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Format: chain.ApprovalFormat, Devices: chaintest.Clinics(1, 5)})
+func newOffice(t *testing.T) *office { return newOfficeIn(t, chain.ApprovalFormat) }
+
+func newOfficeIn(t *testing.T, format uint64) *office {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Format: format, Devices: chaintest.Clinics(1, 5)})
 	o := &office{T: t, org: org, ledger: org.Ledger()}
 	for _, admin := range org.Admins {
 		o.records = append(o.records, (&Locked{Public: admin.Public()}).encodeRecord(&signer.Record{Log: org.Scope.Log}))
@@ -160,4 +162,35 @@ func TestAGrowthThatClosesAQuorumWaitsForTheDesksCheck(t *testing.T) {
 			t.Errorf("with %d more admins, the card is %+v", added, card)
 		}
 	}
+}
+
+func TestAnAdminWhoTookASuspensionBackIsOverruledOnlyByAQuorumOfOthers(t *testing.T) {
+	if !suspendsAgain(t, 5, 2) || suspendsAgain(t, 5, 3) {
+		t.Error("want the phone suspended after two others rejected the first alarm, and not after three")
+	}
+}
+
+// This is expected to fail: it passes while the bug shows. Released devices judge format 4 so.
+func TestKnownIssueATakeBackHelpsToOverruleItsAdminInFormat4(t *testing.T) {
+	if suspendsAgain(t, 4, 2) {
+		t.Error("the bug is gone")
+	}
+}
+
+// suspendsAgain has an admin sign against a phone again, after some others rejected the first alarm and that admin took it back.
+func suspendsAgain(t *testing.T, format uint64, others int) bool {
+	o := newOfficeIn(t, format)
+	phone := o.org.Key("clinic-1-device-1")
+	o.org.Append(o.org.Change(roster.Change{
+		Edit:       []roster.MemberEdit{{Key: phone, Tag: []string{"phone"}}},
+		Quarantine: &roster.Quarantine{Signatures: 1, Tags: []string{"phone"}, Most: 3},
+	}))
+	o.ledger = o.org.Ledger()
+	alarm := o.propose(0, roster.Change{Remove: []wire.Key{phone}, Reason: "mislaid"})
+	for admin := 1; admin <= others; admin++ {
+		o.tap(admin, o.card(admin, alarm).Reject)
+	}
+	o.tap(0, &Tap{Rejects: true, Device: phone})
+	o.propose(0, roster.Change{Remove: []wire.Key{phone}, Reason: "stolen"})
+	return slices.Contains(o.ledger.Suspended(), phone)
 }
