@@ -39,6 +39,9 @@ func (d *Daemon) exportRuleEdits() ([]byte, error) {
 		body, _ := record.Entry.Open() // a ledger holds no entry that does not open
 		cancelled := roster.Cancelled(body.Changes)
 		for i, c := range slices.Backward(body.Changes) {
+			if c.FromPolicy {
+				c.Networks = whatWasDone(c.Networks, lists.Filter(body.Notes, func(n roster.Note) bool { return n.Change == i }))
+			}
 			if edits := lists.Filter(c.Networks, func(e roster.NetworkEdit) bool { return e.EditsRules() }); len(edits) > 0 && !cancelled[i] {
 				past.Changes, past.Positions = append(past.Changes, roster.Change{Networks: edits, FromPolicy: c.FromPolicy}), append(past.Positions, position)
 			}
@@ -47,4 +50,28 @@ func (d *Daemon) exportRuleEdits() ([]byte, error) {
 	slices.Reverse(past.Changes)
 	slices.Reverse(past.Positions)
 	return wire.Encode(past), archive.Err()
+}
+
+// whatWasDone takes out of a policy file's edits all that its notes say was not done, since that must not hide an earlier change by hand.
+func whatWasDone(edits []roster.NetworkEdit, notes []roster.Note) []roster.NetworkEdit {
+	failed := map[string][]roster.NetworkEdit{}
+	for _, note := range lists.Filter(notes, func(n roster.Note) bool { return n.Reason != roster.ErrOverrules }) {
+		if len(note.Part.Networks) == 0 { // the part was too large to record
+			return nil
+		}
+		for _, part := range note.Part.Networks {
+			failed[part.Name] = append(failed[part.Name], part)
+		}
+	}
+	return lists.Map(edits, func(e roster.NetworkEdit) roster.NetworkEdit {
+		for _, part := range failed[e.Name] {
+			e.Allow, e.Revoke = rulesBut(e.Allow, part.Allow), rulesBut(e.Revoke, part.Revoke)
+			e.Open, e.Only = e.Open && !part.Open, e.Only && !part.Only
+		}
+		return e
+	})
+}
+
+func rulesBut(rules, others []roster.Rule) []roster.Rule {
+	return lists.Filter(rules, func(rule roster.Rule) bool { return !slices.ContainsFunc(others, rule.Equal) })
 }
