@@ -172,7 +172,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	}
 	d := newDaemon(cfg, id)
 	if err = d.openDisk(patience); err == nil {
-		if err = d.attention.resume(d.db); err == nil {
+		if err = d.attention.resume(d.db, cfg.command); err == nil {
 			err = d.openReplica()
 		}
 		if err != nil {

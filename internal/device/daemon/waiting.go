@@ -38,6 +38,8 @@ type attention struct {
 	// stirred is signalled when the replica has stored something.
 	stirred   chan struct{}
 	notifiers []*notify.Notifier
+	// forLater is set in a command, which leaves its events there.
+	forLater notify.Shelf
 }
 
 func newAttention(cfg Config) attention {
@@ -51,15 +53,24 @@ func (a *attention) pass(e view.Event) {
 		for _, n := range a.notifiers {
 			n.Tell(e)
 		}
+		if a.forLater != nil {
+			_ = notify.Leave(a.forLater, e) // a disk that cannot be read fails the command itself
+		}
 	}
 }
 
 // resume takes up what an earlier run had yet to post. A command that opens the state directory has no hooks, and leaves that alone.
-func (a *attention) resume(shelf notify.Shelf) error {
-	if len(a.notifiers) == 0 {
+func (a *attention) resume(shelf notify.Shelf, command bool) error {
+	if command {
+		a.forLater = shelf
 		return nil
 	}
-	return notify.Resume(a.notifiers, shelf)
+	if len(a.notifiers) > 0 {
+		if err := notify.Resume(a.notifiers, shelf); err != nil {
+			return err
+		}
+	}
+	return notify.TellLeft(a.notifiers, shelf)
 }
 
 func (a *attention) stir() {
