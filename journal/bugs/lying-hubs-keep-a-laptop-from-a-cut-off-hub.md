@@ -13,4 +13,4 @@
 **Wrong turns.** Going by any one border would let a stolen one set the whole site looking. Checking the further hubs without a link broke the bound on what false hints may cost.
 The first version took a gateway's names, and the laptops' echoes of old ones, for a second witness, and made 13 links when a site returned.
 
-**What is left.** A border ignores the difference for 24 s after its own hub last named that one, or every hub's return would cost links at every site. Liars that named it for 0.2 s in each 16, to use that, set the laptop looking in time. Other rhythms were not tried.
+**What is left.** A border ignores the difference for 24 s after its own hub last named that one, or every hub's return would cost links at every site. Liars that named it for 0.2 s in each 16, to use that, set the laptop looking in time. [Other rhythms did not](lying-hubs-hide-a-hub-by-naming-it-now-and-then.md).

@@ -99,7 +99,7 @@ func (n *Node) sought() []*peer {
 		case n.hub():
 			return p.named || p.silent || p.askedAt == longAgo
 		}
-		return p.named
+		return p.named || n.stillNames(p)
 	})
 }
 

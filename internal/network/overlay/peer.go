@@ -72,8 +72,8 @@ type peer struct {
 	due         time.Duration
 	unlessEqual bool
 	// doubted is set on a hub that is to be asked once, and named while another hub says that it is silent.
-	doubted, named bool
-	namedAt        time.Duration
+	doubted, named      bool
+	namedAt, namedUntil time.Duration
 	// Until staleUntil, a neighbour that names it may just not have heard that it is back.
 	staleUntil time.Duration
 	// looks counts those by a device that is one of many, and dialAt is when TCP follows the last, or pace.Never.

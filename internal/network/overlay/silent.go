@@ -96,7 +96,7 @@ func (n *Node) findSilentHubs() []byte {
 	case n.hub(), n.scant():
 		names = func(p *peer) bool { return p.silent }
 	case n.border && !n.voucher:
-		names = func(p *peer) bool { return p.silent && p.named }
+		names = func(p *peer) bool { return p.silent && p.named || n.stillNames(p) }
 	case !n.border && len(lower) > 0:
 		// One stolen neighbour can neither set the site looking nor keep it from doing so.
 		names = func(p *peer) bool {
@@ -188,7 +188,17 @@ func (n *Node) markNamed() {
 			p.namedAt = n.now
 		}
 		p.named = n.has(names, p)
+		if p.named {
+			p.namedUntil = n.now + 2*timing.Idle
+		}
 	}
+}
+
+// stillNames reports whether a border goes on naming a hub that its own hub no longer does, and that has yet to answer it.
+// A liar could otherwise name one just often enough not to be contradicted, and too briefly for the site to look.
+func (n *Node) stillNames(p *peer) bool {
+	leadsOthers := n.border && !n.voucher && n.neighbours > 0
+	return leadsOthers && p.silent && n.now < p.namedUntil
 }
 
 // namedBy returns the hubs that any neighbour among some peers names.

@@ -47,7 +47,7 @@ func (n *Node) HandshakeWait(now time.Duration, from netip.Addr, waited bool) ti
 	if waited && !congested {
 		return 0
 	}
-	lately := 2 * timing.MinTimeout // no caller dials sooner after losing its UDP
+	lately := 2 * timing.MinTimeout                                 // no caller dials sooner after losing its UDP
 	if congested || n.now-n.callers.crowdedAt < timing.MaxTimeout { // it may be losing their datagrams
 		lately = timing.Idle
 	}
