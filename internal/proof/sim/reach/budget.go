@@ -17,19 +17,18 @@ const (
 const calmWithin, wholeWithin, calmFor = 10 * time.Second, 20 * time.Second, 20 * time.Second
 
 // A site may put fewEntries in its NAT. One that is lost may use what it needs to find any one way out, up to mostEntries.
-const fewEntries, mostEntries = 300, 2000
+const fewEntries, mostEntries = 300, 5200
 
 // entriesLast is the longest that a NAT keeps an unused entry.
 const entriesLast = 2 * time.Minute
 
-// maxEntries allows each device of a lost site one entry for each hub, and one for its tunnels. The gateway and
-// the borders look by TCP too, and have two more, one for each port, and so has each turn that the others take.
+// maxEntries allows each device of a lost site three entries for each hub, by UDP and on two TCP ports, and one for its tunnels.
 func maxEntries(devices, hubs int, lost bool) int {
-	const fewDevices, byTCP, turns = 14, 5, 15
+	const fewDevices = 14
 	if devices <= fewDevices || !lost {
 		return fewEntries
 	}
-	return min(max(fewEntries, devices*(hubs+1)+2*(byTCP*hubs+turns)), fewEntries+devices*hubs, mostEntries)
+	return min(max(fewEntries, devices*(3*hubs+1)), mostEntries)
 }
 
 // A Place is what an uplink's budget depends on.
