@@ -6,4 +6,7 @@
 - **Attempt.** A caller dials 4 s after it first wanted to, if no datagram has come since. A source's broken connection is replaced at once. Over runs of that seed with other random draws, the median of the slowest waits fell from 19 s to 15.
 - **Cost.** A congested hub gets a dial from each caller whose datagrams are all lost for 4 s.
 - **Undone.** It left as many runs late, and may feed an overloaded hub more dials: one run of `hubs-stall` on busy cores passed its limit of 15 MB, where a run without it took 8.6.
-- **Still open.** 4 of 17 such runs miss the simulator's bound, as 2 of 10 did: three its 6.6 s for a busy device, and one its 27 s. In the two that were traced, a TCP connection stalled for 8 s or more as the hub's uplink lost its packets, and the order waited behind them.
+- **Second cause.** Every device of each such site dials the one hub that is left. Their handshakes fill its uplink, and many time out.
+- **Fix.** A congested hub [keeps a handshake waiting](late-hubs-are-buried-in-handshakes.md) if its address already has a connection, so each site gets its first one sooner.
+- **Test.** `TestACongestedHubMakesOneHandshakeForEachSiteFirst` in `internal/network/route`.
+- **Still open.** None of 16 runs now misses the simulator's 27 s, where 1 of 12 did, which is too few to be sure. The slowest took 25 s. Three miss its 6.6 s for a busy device.

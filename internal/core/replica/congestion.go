@@ -22,3 +22,10 @@ func (r *Replica) spares(l *link) bool {
 func (r *Replica) awaitsSpared() bool {
 	return slices.ContainsFunc(r.links, func(l *link) bool { return l.asked && !l.late && r.spares(l) })
 }
+
+// relent ends the long wait for a hub that has fallen silent.
+func (r *Replica) relent(l *link) {
+	if l.patience == congestedPatience && r.spares(l) && !slices.Contains(r.v.around.Hubs, l.peer) {
+		l.patience = turn
+	}
+}

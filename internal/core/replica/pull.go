@@ -111,6 +111,7 @@ func (r *Replica) fetchFrom(members bool) {
 		if idle || r.isBarred(l.peer) { // in that order, since a hub has thousands of idle links
 			continue
 		}
+		r.relent(l)
 		if l.asked && r.now.Boot >= l.sentAt+l.patience {
 			r.prolong(l)
 		}

@@ -19,24 +19,32 @@ const needlessBurst, needlessRate = 8, 2
 
 // callers holds when a member's datagram last came from each address.
 type callers struct {
-	heard    map[netip.Addr]time.Duration
+	heard map[netip.Addr]time.Duration
+	// served holds when each last had a handshake, or was heard on a connection.
+	served   map[netip.Addr]time.Duration
 	needless *rate.Limiter
 	// crowdedAt is when a handshake last had to wait.
 	crowdedAt time.Duration
 }
 
 func newCallers() callers {
-	return callers{heard: map[netip.Addr]time.Duration{}, needless: rate.NewLimiter(needlessRate, needlessBurst)}
+	return callers{heard: map[netip.Addr]time.Duration{}, served: map[netip.Addr]time.Duration{}, needless: rate.NewLimiter(needlessRate, needlessBurst)}
 }
 
-func (n *Node) noteCaller(p *peer, from netip.AddrPort) {
-	if n.self.open && n.view.Known(p.key) {
-		n.callers.heard[from.Addr()] = n.now
+func (n *Node) noteCaller(p *peer, from path) {
+	switch {
+	case !n.self.open || !n.view.Known(p.key):
+	case from.Stream != 0:
+		n.callers.served[from.Addr.Addr()] = n.now
+	case from.udp() && !n.shuns(p):
+		n.callers.heard[from.Addr.Addr()] = n.now
 	}
 }
 
 func (n *Node) forgetCallers() {
-	maps.DeleteFunc(n.callers.heard, func(_ netip.Addr, at time.Duration) bool { return n.now-at > timing.Idle })
+	old := func(_ netip.Addr, at time.Duration) bool { return n.now-at > timing.Idle }
+	maps.DeleteFunc(n.callers.heard, old)
+	maps.DeleteFunc(n.callers.served, old)
 }
 
 // HandshakeWait returns how long a connection from an address is to wait for its handshake. Ask again after that, with waited set.
@@ -47,13 +55,27 @@ func (n *Node) HandshakeWait(now time.Duration, from netip.Addr, waited bool) ti
 	if waited && !congested {
 		return 0
 	}
-	lately := 2 * timing.MinTimeout                                 // no caller dials sooner after losing its UDP
-	if congested || n.now-n.callers.crowdedAt < timing.MaxTimeout { // it may be losing their datagrams
-		lately = timing.Idle
+	if n.hearsFrom(from, congested) && !n.callers.needless.AllowN(n.clock(), 1) {
+		n.callers.crowdedAt = n.now
+		if congested {
+			return timing.Queued
+		}
+		return timing.Persist
 	}
-	if at, heard := n.callers.heard[from]; !heard || n.now-at > lately || n.callers.needless.AllowN(n.clock(), 1) {
-		return 0
+	if congested {
+		n.callers.served[from] = n.now
 	}
-	n.callers.crowdedAt = n.now
-	return timing.Persist
+	return 0
+}
+
+// hearsFrom reports whether an address seems to have a way to this device already.
+func (n *Node) hearsFrom(addr netip.Addr, congested bool) bool {
+	c := &n.callers
+	switch {
+	case congested && n.now-c.served[addr] < timing.MaxTimeout: // one connection brings a whole site its orders
+		return true
+	case congested, n.now-c.crowdedAt < timing.MaxTimeout: // it may be losing their datagrams
+		return n.now-c.heard[addr] <= timing.Idle
+	}
+	return n.now-c.heard[addr] <= 2*timing.MinTimeout // no caller dials sooner after losing its UDP
 }

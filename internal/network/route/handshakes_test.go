@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 	"qmesh/internal/proof/sim/simnet"
@@ -35,5 +36,23 @@ func TestAHubKeepsOnlyNeedlessHandshakesWaiting(t *testing.T) {
 	}
 	if n := served(heard, true); n != 100 {
 		t.Errorf("it served %d of 100 that had waited", n)
+	}
+}
+
+func TestACongestedHubMakesOneHandshakeForEachSiteFirst(t *testing.T) {
+	w := newWorld(t, 0, []simnet.Uplink{public}, []spec{{0, true}})
+	hub := w.devices[0]
+	hub.links.Budgets = map[wire.Key]int{hub.key: 8000}
+	hub.tellLinks()
+	var served [4]int
+	for device := range served {
+		for site := range byte(50) {
+			if hub.HandshakeWait(w.Now(), netip.AddrFrom4([4]byte{203, 0, 113, site}), false) == 0 {
+				served[device]++
+			}
+		}
+	}
+	if want := [...]int{50, 8, 0, 0}; served != want {
+		t.Errorf("of 50 sites, it served %v first to fourth devices, want %v", served, want)
 	}
 }

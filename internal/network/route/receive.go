@@ -152,9 +152,9 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 	case !n.admit(p):
 		return
 	}
+	n.noteCaller(p, from)
 	if from.udp() && !n.shuns(p) { // UDP has won any race
 		p.heardByUDP = n.now
-		n.noteCaller(p, from.Addr)
 		n.hangUpAll(func(d *dial) bool {
 			unanswered := d.first != nil && pkt.Channel == packet.Probes // the answer itself may be lost
 			return d.key == p.key && (d.hop.Stream == 0 && !unanswered || n.keepsToUDP(p))
