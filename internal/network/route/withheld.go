@@ -35,8 +35,9 @@ func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
 	switch {
 	case p == nil, n.loopback, p.unreached():
 		return
-	case onlyData && n.onLAN(p.path) && n.now-p.excusedAt > timing.Upgrade: // a starved neighbour is likelier than a switch that filters
+	case onlyData && n.excusesLAN(p):
 		p.excusedAt = n.now
+		n.ping(p, p.path, probe{}) // so that the next complaint is judged by a fresh round trip
 		return
 	case p.path.relayed():
 		n.blameRelays(p)
@@ -46,6 +47,12 @@ func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
 		return
 	}
 	n.tryOthers(p)
+}
+
+// excusesLAN reports whether p is a neighbour that is more likely starved than behind a switch that filters. Relays would not help it.
+func (n *Node) excusesLAN(p *peer) bool {
+	slow := time.Duration(p.rtt) > timing.Stall
+	return n.onLAN(p.path) && (slow || n.now-p.excusedAt > timing.Upgrade)
 }
 
 // blameless reports whether a tunnel to p that loses part of its data would gain nothing by another path.

@@ -154,3 +154,25 @@ func TestALANThatKeepsWithholdingDataIsLeft(t *testing.T) {
 		w.until("it leaves the LAN", func() bool { return w.flows(a, b) && a.routeTo(b).Kind == route.Relayed })
 	})
 }
+
+func TestTheLANOfANeighbourThatStaysSlowIsKept(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, easy}, []spec{{0, true}, {site: 1}, {site: 1}}, func(t *testing.T, w *world) {
+		hub, a, b := w.devices[0], w.devices[1], w.devices[2]
+		w.link(a, hub)
+		w.link(b, hub)
+		w.settle(a, b, route.LAN)
+		b.deaf = func(from route.Hop, pkt packet.Packet) bool {
+			w.After(200*time.Millisecond, func() { b.take(from, pkt) })
+			return true
+		}
+		for range 4 {
+			w.wait(20 * time.Second)
+			a.complain(b)
+		}
+		for range 20 {
+			if w.flows(a, b); a.routeTo(b).Kind != route.LAN {
+				t.Fatal("the route is", a.routeTo(b))
+			}
+		}
+	})
+}
