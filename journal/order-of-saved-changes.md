@@ -125,7 +125,21 @@ In the last row an outvoted admin rejects as soon as the tool shows the change, 
 The earlier table turned such a rule down, since the backer can reject the change too, and the log then ends in the same order. That is still so, and the fault is still open there.
 What has changed is the default. The tool waits, and names the admins who may hold the change. It is passed only when each of its voters who goes ahead has taken its vote back.
 
-The simulator excuses just that, now in `never-lost` as well as `in-order`. The second row shows what it would take to do without the excuse. Option B was not built, because it gives up five commands for every uncontested change.
+Option B was not built, because it gives up five commands for every uncontested change.
+
+The kept rule has a second gap. An admin who rejected the change unsigned can relent at the dark site, and save it there. The backers still hold the rejection, and go ahead.
+Only a denial binds its admin for good, and waiting for denials is the second row. `TestKnownIssueASavedChangeIsPassedIfARejecterRelentedInTheDark` shows the gap.
+
+### The simulator's excuses
+
+We took out each excuse that a rejection gave, and ran 3,000 landing seeds and 2,046 storms with rejections.
+
+| excuse | without it | verdict |
+|---|---|---|
+| `in-order`, inside one entry | No run failed | Taken back |
+| `never-lost`, where the only disk is destroyed | No run failed | Taken back. The known fault can break this check, if the dark site never returns, and a seed that shows so will fail |
+| `in-order`, for a removal that any one voter had rejected | No run failed, once a quorum's rejection counted instead | Narrowed to that |
+| `in-order`, for a change whose voters in the passing quorum had all rejected it | 13 runs need this one or the last | Kept. The two worlds above look alike to those voters, and the only rule that does without it stalled one run in seven |
 
 ## An admin who hides what it lists
 

@@ -173,3 +173,15 @@ func TestKnownIssueARecordAloneCannotGoOnFromALostLog(t *testing.T) {
 		t.Error("the bug is gone: the admin can sign on the restored log")
 	}
 }
+
+func TestInFormat4AConvictStillCompletesARemovalThatOthersSignedUnawares(t *testing.T) {
+	w := newWorldIn(t, 4, 9, 0)
+	unaware := w.mesh.Clone()
+	w.signRemoval(w.mesh, 1, 2, 3, 4)
+	w.doubleSign(9)
+	delete(w.records, 9)
+	w.signRemoval(unaware, 9)
+	if w.sync(unaware); !w.mesh.Barred(w.org.Key(texted)) {
+		t.Fatal("the convict no longer counts: take this out of the known issues")
+	}
+}

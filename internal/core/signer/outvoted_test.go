@@ -95,3 +95,18 @@ func TestNewAdminsCannotDenyARemovalThatTheOldOnesMayHaveSaved(t *testing.T) {
 	w.routine(2, 3, 2, 3)
 	w.expect("later", "-"+laptop)
 }
+
+// This passes while the limit shows. A word that is given at a dark site is as hidden as a vote there.
+func TestKnownIssueASavedChangeIsPassedIfARejecterRelentedInTheDark(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	first := w.propose(1, w.mesh, w.add("first"))
+	w.approve(w.mesh, first, 2, 3, 4)
+	dark := w.mesh.Clone()
+	w.reject(first, 9, 5, 6, 7, 8)
+	w.approve(dark, first, 9)
+	if signer.Survey(dark).Waiting[0].Stage != signer.Saved {
+		t.Fatal("it is not saved")
+	}
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("second")), 2, 3, 4, 5)
+	w.expect("second", "-first")
+}

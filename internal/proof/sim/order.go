@@ -73,7 +73,7 @@ func (o *oracle) checkOrderWithin(e *entry) {
 				first, second := &e.Changes[i], &e.Changes[j]
 				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
 				later := first.Made > second.Made && second.Made > 0
-				if later && slices.Contains(earlier.IDs, e.IDs[j]) && !o.passedByWithdrawal(earlier, second) {
+				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
 			}
@@ -147,11 +147,14 @@ func (o *oracle) spokeAgainst(admin wire.Key, c *roster.Change) bool {
 }
 
 // passedByWithdrawal reports whether the accepted entry that passed a saved change has its quorum without any admin who voted for that change and never took it back.
+// A removal is in force meanwhile, so its voters may also pass it once a quorum has rejected it.
 func (o *oracle) passedByWithdrawal(e *entry, c *roster.Change) bool {
 	i := slices.IndexFunc(o.chain, func(a *entry) bool { return a.Header.Slot.Compare(e.Header.Slot) > 0 })
-	if c.OnlyRemoves() || i < 0 {
+	if i < 0 {
 		return c.OnlyRemoves() && o.takenBackIn(e, c)
 	}
 	free := func(admin wire.Key) bool { return !slices.Contains(e.voters, admin) || o.spokeAgainst(admin, c) }
-	return len(filter(o.chain[i].voters, free)) >= o.chain[i].Needs() && o.takenBackIn(e, c)
+	rejecters := filter(o.w.admins, func(a *admin) bool { return o.spokeAgainst(a.key(), c) })
+	overruled := c.OnlyRemoves() && len(rejecters) >= o.chain[i].Needs()
+	return (overruled || len(filter(o.chain[i].voters, free)) >= o.chain[i].Needs()) && o.takenBackIn(e, c)
 }
