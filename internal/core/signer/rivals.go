@@ -16,6 +16,17 @@ func (b *board) rivalsTheTip(parent *chain.Node) bool {
 	return parent != nil && !b.Extends(parent, b.Tip) && !b.TipIsRivalled()
 }
 
+// spoilsAReseat reports whether an entry passes over one that a waiting reseat adopts. A few votes on each rule out any safe reseat (R2).
+func (b *board) spoilsAReseat(h *chain.Header) bool {
+	parent := b.Ledger.Node(h.Parent)
+	passed := func(n *chain.Node) bool {
+		return n.Hash != h.Hash() && n.Header.Position <= h.Position && !b.Extends(parent, n)
+	}
+	return parent != nil && slices.ContainsFunc(b.Motions(), func(motion *chain.Node) bool {
+		return b.Stands(motion, parent) && slices.ContainsFunc(b.Adopts(b.Parent(motion)), passed)
+	})
+}
+
 // RivalsASavedEntry reports whether all that approving an item does is a vote for which Session.CheckVouchers is asked.
 func (s *Session) RivalsASavedEntry(item Item) bool {
 	return !item.Reseat && len(item.Change().Remove) == 0 && s.rivalsTheTip(s.Base())
@@ -24,7 +35,7 @@ func (s *Session) RivalsASavedEntry(item Item) bool {
 // leavesAWayOn refuses a vote that could leave the log with neither a seal nor a reseat.
 func (s *Session) leavesAWayOn(e chain.Entry) error {
 	h := &e.Header
-	if h.Reseat || s.CheckVouchers == nil || !s.rivalsTheTip(s.Ledger.Node(h.Parent)) {
+	if h.Reseat || s.CheckVouchers == nil || !s.rivalsTheTip(s.Ledger.Node(h.Parent)) && !s.spoilsAReseat(h) {
 		return nil
 	}
 	if err := s.rules.Check(e); err != nil { // asking takes time, and an order may be waiting to leave

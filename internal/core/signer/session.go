@@ -66,7 +66,7 @@ type Session struct {
 	// Adopted counts the admin's votes that the ledger held and the record lacked.
 	Adopted int
 	// CheckVouchers says why the vouchers may be unable to seal. If set, it is asked before
-	// a vote on the rival of a saved entry. Proposer means that the rival is this admin's draft.
+	// a vote on the rival of an entry that is saved, or that a reseat adopts. Proposer means that the rival is this admin's draft.
 	CheckVouchers func(proposer bool) error
 
 	rules  *safety.Signer

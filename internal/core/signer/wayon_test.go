@@ -163,3 +163,26 @@ func TestAWaitingQuorumDoesNotHoldUpAThaw(t *testing.T) {
 		t.Fatalf("the thaw did not land\n%s", w)
 	}
 }
+
+func TestNoToolSavesARivalOfWhatAWaitingReseatAdopts(t *testing.T) {
+	for _, vouchers := range []error{errSilent, nil} {
+		w := bereft(t, 9)
+		ids := w.split([]int{1, 2, 3}, []int{4})
+		w.reseat(1)
+		w.stalled = vouchers != nil
+		for turn := range 10 {
+			s := w.begin(4+turn%5, w.mesh)
+			s.CheckVouchers = func(bool) error { return vouchers }
+			if w.listed(ids[1]) {
+				w.must(s.Approve(w.item(ids[1])))
+			}
+			_ = w.finish(s, w.mesh, signer.Options{})
+		}
+		if vouchers == nil {
+			w.expect("d1")
+			continue
+		}
+		w.persist(1, 2, 3, 4, 5, 6, 7, 8, 9)
+		w.expectReseated(true)
+	}
+}

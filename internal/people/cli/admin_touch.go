@@ -121,7 +121,7 @@ func (s *sitting) checkRival(ctx context.Context, l *chain.Ledger, proposer bool
 		return s.svc.Answering(ctx, keys)
 	})
 	if err != nil {
-		return withNext(fmt.Errorf("this would be the rival of a saved entry, and only a quorum of vouchers can choose between two: %w", err),
+		return withNext(fmt.Errorf("this would be the rival of an entry that is saved or that a reseat adopts, and only a quorum of vouchers can choose between two: %w", err),
 			"run this again where they answer, or if they are gone for good run 'qmesh reseat' first")
 	}
 	return nil
