@@ -137,7 +137,7 @@ We took out each excuse that a rejection gave, and ran 3,000 landing seeds and 2
 | excuse | without it | verdict |
 |---|---|---|
 | `in-order`, inside one entry | No run failed | Taken back |
-| `never-lost`, where the only disk is destroyed | No run failed | Taken back. The known fault can break this check, if the dark site never returns, and a seed that shows so will fail |
+| `never-lost`, where the only disk is gone | None of those failed, but seed 4009531741 did later | Kept. A device that had just been removed saved the change, and the admin who completed it stayed away. The one voter who went ahead rejected it. Those are the two worlds above again |
 | `in-order`, for a removal that any one voter had rejected | No run failed, once a quorum's rejection counted instead | Narrowed to that |
 | `in-order`, for a change whose voters in the passing quorum had all rejected it | 13 runs need this one or the last | Kept. The two worlds above look alike to those voters, and the only rule that does without it stalled one run in seven |
 

@@ -340,10 +340,16 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 			if c.OnlyRemoves() {
 				done = safety.Removed(o.head().roster, c.Remove...)
 			}
-			if !done && (kept || !o.suspects()) {
+			if !done && (kept || o.outlivesItsDisk(e, c)) {
 				return e, id
 			}
 		}
 	}
 	return nil, wire.Hash{}
+}
+
+// outlivesItsDisk reports whether a change is owed even if the only disk that shows it saved is gone.
+// That rests on honest denials, and voters who all take a change back ask for none.
+func (o *oracle) outlivesItsDisk(e *entry, c *roster.Change) bool {
+	return !o.suspects() && !o.passedByWithdrawal(e, c)
 }
