@@ -24,12 +24,20 @@ func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
 
 func (t *Tunnel) openHost() (err error) {
 	var monitor *netmon.Monitor
+	addressesOf := func(wire.Key) []netip.AddrPort { return nil }
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
 		monitor = mux.HostMonitor()
+		addressesOf = func(key wire.Key) []netip.AddrPort {
+			_, own := mux.AddressesOf(key)
+			if way := mux.Route(key); way.Relay == (wire.Key{}) { // a machine on many LANs lists only some
+				own = append(own, way.Addr)
+			}
+			return own
+		}
 	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
 		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		Astray: func() bool { return t.seat.Astray() }, Called: t.filter.Gate.Called,
+		Astray: func() bool { return t.seat.Astray() }, Called: t.filter.Gate.Called, AddressesOf: addressesOf,
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {

@@ -71,6 +71,8 @@ type Config struct {
 	Astray func() bool
 	// Called is policy.Gate's.
 	Called func(earlier []netip.Addr) []netip.Addr
+	// AddressesOf returns a member's own addresses, as far as they are known.
+	AddressesOf func(wire.Key) []netip.AddrPort
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -225,6 +227,7 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Astray = wasAstray || g.cfg.Astray()
 	s.Called = g.cfg.Called(s.Called)
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
+	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.AddressesOf)
 	if hasFilter { // routes alone would open every port of the name server
 		s.Familiar = familiar(s.Learned, g.local)
 	}

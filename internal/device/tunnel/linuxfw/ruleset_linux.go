@@ -264,6 +264,9 @@ func (r ruleset) mayLeave() []phrase {
 			rules = append(rules, rule(to.neighbour(n), published, accept))
 		}
 	}
+	for _, u := range r.Outward {
+		rules = append(rules, rule(to.linkAt(u.Link.Index), to.in(rangesSet), nextHop(u.Router), back))
+	}
 	for _, local := range r.Proved { // a former gateway still tracks the LAN's answers, which are not its own
 		out := to.linkAt(local.Link.Index)
 		rules = append(rules, rule(from.linkAt(local.Link.Index), out, back), rule(out, answer, setMark(passMark), accept))

@@ -57,6 +57,8 @@ type Proof struct {
 	RouterMAC string     `json:"router_mac,omitempty"`
 	// StandIn is true if the link has no router, and Router is some other machine there.
 	StandIn bool `json:"stand_in,omitempty"`
+	// Via is the gateway's address on the link, once that is known.
+	Via netip.Addr `json:"via,omitzero"`
 }
 
 // Network returns the hosts on their link.

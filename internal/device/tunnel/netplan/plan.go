@@ -48,6 +48,9 @@ type Plan struct {
 	unproved []Reach
 	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
 	Onward []netip.Addr
+	// Returns lead answers to the mesh's addresses back through the gateway, and Outward are the routers that must not get those. Both last as Proved does.
+	Returns []Return
+	Outward []Uplink
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -157,6 +160,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Onward = n.onward(p.Proved)
+	p.answerByGateways(n, s.Proofs)
 	p.search(n.Search)
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)

@@ -218,3 +218,16 @@ func TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAGatewayMayBeTheRouterForAnswersToTheMesh(t *testing.T) {
+	n := plantest.LAN("192.168.1.5/24", "192.168.1.1")
+	lan, router := n.Networks[0], n.Routers[0]
+	n.Uplinks = []netplan.Uplink{{Link: lan.Link, Router: router}}
+	for _, via := range []netip.Addr{{}, router, router.Next()} {
+		proofs := []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own, Via: via}}
+		p := netplan.New(plantest.Fence(2, 4), n, netplan.Situation{Learned: netplan.Learned{Proofs: proofs}})
+		if (p.Outward == nil) != (via == router) || (p.Returns != nil) != via.IsValid() {
+			t.Errorf("with its gateway at %v it refuses %v, and answers by %v", via, p.Outward, p.Returns)
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	fenceTable = 115
 	// provedTable leads each proved subnet to its link.
 	provedTable = 1130116
+	// returnTable and those after it each hold one of the plan's Returns.
+	returnTable = 1130120
 
 	tunnelMetric, backstopMetric = 1, 2
 )
@@ -38,12 +40,12 @@ type routeSlot struct {
 // A routeID is what tells two routes of ours apart.
 type routeID struct {
 	routeSlot
-	link, kind int
-	source     string
+	link, kind     int
+	source, router string
 }
 
 func identify(r *netlink.Route) routeID {
-	return routeID{routeSlot{netmon.PrefixOf(r.Dst), r.Table, r.Priority}, r.LinkIndex, r.Type, string(r.Src.To4())}
+	return routeID{routeSlot{netmon.PrefixOf(r.Dst), r.Table, r.Priority}, r.LinkIndex, r.Type, string(r.Src.To4()), string(r.Gw.To4())}
 }
 
 // wantedRoutes lists each route before its backstop. They have the widest scope, which the
@@ -58,6 +60,13 @@ func wantedRoutes(plan netplan.Plan, tunnel int) (wanted []netlink.Route) {
 	}
 	for rank, local := range plan.Proved {
 		want(local.Prefix, provedTable, rank+1, local.Link.Index, local.Own)
+	}
+	for i, way := range plan.Returns {
+		for _, prefix := range way.To {
+			want(prefix, returnTable+i, tunnelMetric, way.Link.Index, netip.Addr{})
+			added := &wanted[len(wanted)-1]
+			added.Gw, added.Flags = way.Via.AsSlice(), unix.RTNH_F_ONLINK
+		}
 	}
 	source := plan.Address
 	if plan.Off {

@@ -33,7 +33,9 @@ const usualPriority = 30
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
 //	middle: lookup fence suppress_prefixlength 32
-//	the live openings, this machine's own from the daemon's port, and from a proved subnet: goto last
+//	the live openings, and this machine's own from the daemon's port: goto last
+//	from its address in a proved subnet: lookup return
+//	from a proved subnet: goto last
 //	lookup proved
 //	lookup fence
 //
@@ -82,6 +84,9 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 		l.add(func(r *netlink.Rule) {
 			r.IifName, r.IPProto, r.Sport, r.Goto = "lo", unix.IPPROTO_UDP, onePort(plan.Port), last
 		})
+	}
+	for i, way := range plan.Returns {
+		l.add(func(r *netlink.Rule) { r.Src, r.Table = netipx.PrefixIPNet(netplan.Single(way.Own)), returnTable+i })
 	}
 	for _, local := range plan.Proved {
 		l.add(func(r *netlink.Rule) { r.Src, r.Goto = netipx.PrefixIPNet(local.Prefix), last })

@@ -1,0 +1,49 @@
+package netplan
+
+import (
+	"net/netip"
+	"slices"
+
+	"go4.org/netipx"
+)
+
+// A member can be called through its gateway at its LAN address. Its default route would take the answers to the internet.
+
+// maxReturns bounds the routing tables, of which each Return takes one.
+const maxReturns = 8
+
+// A Return sends what this machine has for some mesh addresses, from its address in a proof, to that proof's gateway.
+type Return struct {
+	Proof
+	To []netip.Prefix
+}
+
+func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof) {
+	proofs = slices.DeleteFunc(slices.Clone(proofs), func(proof Proof) bool { return !proof.Via.IsValid() || !slices.Contains(p.Proved, proof.Network()) })
+	for _, u := range n.Uplinks {
+		proved := slices.ContainsFunc(p.Proved, func(local Network) bool { return local.Link == u.Link })
+		gateway := slices.ContainsFunc(proofs, func(proof Proof) bool { return u == Uplink{proof.Link, proof.Via} })
+		if proved && !gateway && u.Router.IsValid() {
+			p.Outward = append(p.Outward, u)
+		}
+	}
+	for _, proof := range proofs {
+		taken := slices.ContainsFunc(p.Returns, func(r Return) bool { return r.Own == proof.Own })
+		if proof.Hosts.Contains(proof.Own) && !taken && len(p.Returns) < maxReturns {
+			p.Returns = append(p.Returns, Return{proof, p.unrouted(n)})
+		}
+	}
+}
+
+// unrouted returns the mesh's addresses for which the owner has chosen no way.
+func (p *Plan) unrouted(n Neighbourhood) []netip.Prefix {
+	var b netipx.IPSetBuilder
+	b.AddSet(SetOf(p.Ranges))
+	for _, local := range n.Networks {
+		if local.Attached() || len(p.Onward) > 0 && !IsDefault(local.Prefix) {
+			b.RemovePrefix(local.Prefix)
+		}
+	}
+	rest, _ := b.IPSet() // all are valid
+	return rest.Prefixes()
+}
