@@ -128,4 +128,5 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [independent-check](independent-check.md) | Do the promises hold on TUN behind real NAT, and are the tests that their authors changed still strict? |
+| [loosened-checks](loosened-checks.md) | Which eased checks are still weaker than their promise, and which limits are really bugs? |
 | [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |
