@@ -540,3 +540,23 @@ func TestAStandbyWithNoWayToASubnetBehindTheRouterIsNotReady(t *testing.T) {
 	w.run(time.Minute)
 	w.leads(w.first, 3)
 }
+
+func TestANewConnectionIsMirroredAheadOfAPortScan(t *testing.T) {
+	w := newWorld(t)
+	far, _ := w.far.view.Member(w.far.view.Self)
+	var notes []policy.Opening
+	for port := range 2000 {
+		notes = append(notes, policy.Opening{Key: [12]byte(slices.Concat(far.Addr.AsSlice(), scanner.AsSlice(), []byte{0, 9, byte(port >> 8), byte(port)})), Stage: 2})
+	}
+	notes[len(notes)-1].Stage = 0
+	w.first.filter.Gate.Resume(notes, false, w.now, func() {})
+	w.first.seat.cfg.Send = func(_ wire.Key, reply envelope.Message) { // it dies after one more message
+		w.first.seat.cfg.Send = func(wire.Key, envelope.Message) {}
+		w.spare.seat.Reply(w.first.view.Self, reply)
+	}
+	w.now += askEvery
+	w.spare.seat.tick()
+	if got := w.spare.seat.Report().Mirrored; got != 1 {
+		t.Errorf("it knows of %d connections", got)
+	}
+}

@@ -24,7 +24,7 @@ type mirror struct {
 	// position is where its log stood then. It drops the notes of members that it does not know yet.
 	position uint64
 	offered  envelope.Handover
-	notes    []policy.Opening
+	notes    policy.Backlog
 	// sent holds the phones as the partner has been told of them, and heard as it has told of them.
 	sent, heard map[netip.Addr]envelope.Phone
 	// known holds where either last heard each.
@@ -35,18 +35,17 @@ type mirror struct {
 func (m *mirror) restart() { m.follower = nonce{} }
 
 func (m *mirror) next(cfg Config, query envelope.Message, now time.Duration) envelope.Handover {
-	if m.sent == nil || m.follower != query.Nonce || m.position != query.Newest || now-m.began >= refreshNotesEvery {
+	if m.sent == nil || m.follower != query.Nonce || m.position != query.Newest || now-m.began >= refreshNotesEvery || m.notes.Overrun() {
 		m.follower, m.position, m.began, m.sent = query.Nonce, query.Newest, now, map[netip.Addr]envelope.Phone{}
-		m.notes = cfg.Gate.PartnerNotes(true, now)
+		m.notes = policy.Backlog{}
+		m.notes.Add(cfg.Gate.PartnerNotes(true, now))
 	} else if m.offered.Batch != 0 && m.offered.Batch != query.Handover.Batch {
 		return m.offered
 	}
 	m.offered = envelope.Handover{Phones: m.movedPhones(cfg.Phones.PhonesHeard())}
-	if len(m.notes) == 0 {
-		m.notes = cfg.Gate.PartnerNotes(false, now)
-	}
-	if n := min(len(m.notes), envelope.MaxHandedNotes); m.offered.Phones == nil {
-		m.offered.Notes, m.notes = m.notes[:n], m.notes[n:]
+	m.notes.Add(cfg.Gate.PartnerNotes(false, now))
+	if m.offered.Phones == nil {
+		m.offered.Notes = m.notes.Take(envelope.MaxHandedNotes)
 	}
 	if len(m.offered.Phones)+len(m.offered.Notes) > 0 {
 		m.offered.Batch = rand.Uint64() | 1

@@ -1,0 +1,7 @@
+# A gateway's replacement with a slower clock cannot call its phones
+
+- **Found by** an independent tester (a model) of standby gateways.
+- **How it showed.** A lone gateway whose clock was an hour fast died, and was replaced with `phone restore`. An idle phone could not be reached, and one that left the Wi-Fi fell silent.
+- **Cause.** A phone ignores a call that is dated no later than the last under the same key. That date died with the gateway, and a stock phone never tells it.
+- **Still open.** It ends when the new clock passes that date, or the phone's tunnel is switched off and on. No code was tried. Dating each replacement's calls a year further ahead would mend it, but the phones would then ignore a partner on the fifth release, or a gateway that went back to it.
+- **Test.** `e2e/known/testdata/gateway/replacement-with-a-slower-clock-cannot-call-phones.py`.
