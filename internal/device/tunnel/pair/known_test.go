@@ -1,0 +1,30 @@
+package pair
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+)
+
+func TestKnownIssueAPairIsNotReadyAfterItsGatewaysEighthReplacement(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	if err := w.spare.seat.arming.saver.Flush(time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	for range store.MaxFormerKeys {
+		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
+		w.first.keys = append(w.first.keys, key)
+	}
+	w.spare.keys, w.spare.seat.arming.keyed = w.spare.keys[:1], wire.Key{}
+	w.run(time.Second)
+	if err := w.spare.seat.arming.saver.Flush(time.Minute); !errors.Is(err, wire.ErrOversized) || w.spare.seat.Report().Ready {
+		t.Errorf("the standby now saves the keys (%v): take this issue out of the README", err)
+	}
+}
