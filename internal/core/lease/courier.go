@@ -87,7 +87,7 @@ type parcel struct {
 }
 
 const (
-	maxRenewals = 32
+	maxRenewals = 256
 	errandRetry = 30 * time.Second
 )
 
@@ -115,7 +115,12 @@ func (k *Keeper) Procure(now clock.Time, p Petition) error {
 	}
 	c, e := &k.courier, &errand{petition: p, root: root, began: now.Boot}
 	waiting := slices.DeleteFunc(c.unfinished(), e.rivals)
-	if len(waiting) >= maxRenewals {
+	c.done = slices.DeleteFunc(c.done, func(o *errand) bool { return now.Boot-o.began >= k.facts.length() })
+	others, tickets := slices.DeleteFunc(slices.Concat(waiting, c.done), e.rivals), len(p)
+	for _, o := range others {
+		tickets += len(o.petition)
+	}
+	if len(others) >= maxRenewals || tickets > roster.MaxMembers {
 		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; take it to an uplink first", wire.ErrOversized, maxRenewals)
 	}
 	c.errand, c.waiting, c.unsaved = e, waiting, true

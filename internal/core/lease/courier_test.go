@@ -325,3 +325,19 @@ func TestADarkSiteGoesOnAskingAGatewayThatNoLongerVouches(t *testing.T) {
 	gateway.deliver(t, w.errandFor(t, gateway, w.laptop(2)))
 	w.wantLeft(t, long-5*time.Hour, w.site(1)...)
 }
+
+func TestACourierAnswersEveryRequestThatItHasTaken(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	courier, taken := w.laptop(2), 0
+	for site := range 300 {
+		if courier.keeper.Procure(courier.now(), Petition{{Device: wire.Key{byte(site), byte(site >> 8)}, Nonce: Nonce{byte(site), byte(site >> 8)}}}) == nil {
+			taken++
+		}
+		courier.step()
+		w.Run(time.Minute)
+	}
+	if got := len(courier.keeper.Renewals(courier.now())); got != taken || taken < 140 {
+		t.Errorf("it took %d requests, and answers %d", taken, got)
+	}
+}

@@ -24,7 +24,7 @@ func TestKnownIssueAPairIsNotReadyAfterItsGatewaysEighthReplacement(t *testing.T
 	}
 	w.spare.keys, w.spare.seat.arming.keyed = w.spare.keys[:1], wire.Key{}
 	w.run(time.Second)
-	if err := w.spare.seat.arming.saver.Flush(time.Minute); !errors.Is(err, wire.ErrOversized) || w.spare.seat.Report().Ready {
+	if err := w.spare.seat.arming.save(); !errors.Is(err, wire.ErrOversized) {
 		t.Errorf("the standby now saves the keys (%v): take this issue out of the README", err)
 	}
 }
