@@ -4,5 +4,5 @@
 - **How it showed.** One file answered two dark clinics, and one gateway had a ticket in both requests. Its laptop that slept through the import lapsed, on every trip. A test then showed that importing yesterday's file after today's did the same.
 - **Cause.** A gateway kept only the renewal that it had read last.
 - **Fix.** It keeps each petitioner's newest renewal, judged by the age of its own nonce there, and stores them all.
-- **Cost.** Up to 32 renewals are kept in place of one. A gateway that goes back to the fifth release while it holds several must import the file again.
+- **Cost.** Several renewals are kept in place of one. A gateway that goes back to the fifth release while it holds several must import the file again.
 - **Test.** `TestASleeperGetsItsBestGrantsWhateverIsImportedAfterThem` in `internal/core/lease`.

@@ -121,7 +121,7 @@ func (k *Keeper) Procure(now clock.Time, p Petition) error {
 		tickets += len(o.petition)
 	}
 	if len(others) >= maxRenewals || tickets > roster.MaxMembers {
-		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; take it to an uplink first", wire.ErrOversized, maxRenewals)
+		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; import this one at another device", wire.ErrOversized, len(others))
 	}
 	c.errand, c.waiting, c.unsaved = e, waiting, true
 	return nil
@@ -186,7 +186,7 @@ func (k *Keeper) nextErrand() time.Duration {
 	}
 	e.replies, e.lists, c.unsaved = usable, k.listsFor(usable), true
 	c.done = slices.DeleteFunc(c.done, e.rivals)
-	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
+	c.done = append(c.done, e)
 	return c.next(k.now.Boot)
 }
 
