@@ -19,3 +19,14 @@ func TestLimitALyingGatewayEndsAStoredLease(t *testing.T) {
 		t.Error("the limit is gone: the lease stands")
 	}
 }
+
+// This is expected to fail: it passes while the bug shows. Every clock is slow by the length of the power cut, and passes for set.
+func TestKnownIssueSlowClocksThatPassForSetProlongAnAccess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(time.Hour)
+	w.powerCut(2*time.Hour, -2*time.Hour)
+	w.wantLeases(t, 10*time.Second, w.devices...)
+	w.Run(time.Minute)
+	w.wantLocum(t, time.Minute, false)
+}

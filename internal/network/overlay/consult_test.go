@@ -285,3 +285,21 @@ func TestARunOfOrdersIsHastenedOnlyOnce(t *testing.T) {
 		t.Errorf("it sent %d checks in a minute, want at most %d", n, most)
 	}
 }
+
+// This is expected to fail: it passes while the bug shows.
+func TestKnownIssueAnOrderIsLateAtTheEndOfAVeryLongChain(t *testing.T) {
+	t.Parallel()
+	const length = 650
+	w := settled(t, 1, slices.Repeat([]int{1}, 1+length)...)
+	w.devices[0].off = true
+	chain := w.devices[1:]
+	w.drops = func(from, to *device, _ Send) bool { return max(from.site-to.site, to.site-from.site) > 1 }
+	for i, d := range chain {
+		d.keepTunnels(slices.Concat(chain[max(0, i-1):i], chain[i+1:min(i+2, length)])...)
+	}
+	w.pass(time.Minute)
+	order := chain[0].sign()
+	if w.wantBarred(order, Promise, chain[:length/2]...); chain[length-1].v.IsBarred(order) {
+		t.Error("the bug is gone")
+	}
+}
