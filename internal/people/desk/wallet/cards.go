@@ -396,6 +396,8 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 		return choice{"You rejected it.", approve, ""}
 	case item.Approved && card.Signed >= card.Needs && !owes:
 		return choice{}
+	case item.Approved && item.Reseat: // which is signed in two rounds
+		return choice{"You approved it, and it needs your signature once more.", "Sign again", takeBack}
 	case item.Approved && !c.Seat: // a seating is approved without asking
 		return choice{"Your approval does not count at present.", "Sign again", takeBack}
 	}

@@ -194,3 +194,20 @@ func suspendsAgain(t *testing.T, format uint64, others int) bool {
 	o.propose(0, roster.Change{Remove: []wire.Key{phone}, Reason: "stolen"})
 	return slices.Contains(o.ledger.Suspended(), phone)
 }
+
+func TestAReseatsSecondRoundAsksForAnotherSignature(t *testing.T) {
+	o := newOffice(t)
+	var id string
+	o.sit(0, func(s *signer.Session) {
+		item, err := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{o.org.Key("clinic-1-device-1")}), Reseat: true})
+		o.must(err)
+		o.must(s.Approve(item))
+		id = item.ID
+	})
+	o.tap(1, o.card(1, id).Approve)
+	o.tap(2, o.card(2, id).Approve)
+	o.tap(3, o.card(3, id).Approve)
+	if card := o.card(0, id); card.Approve == nil || !slices.Contains(card.Status, "You approved it, and it needs your signature once more.") {
+		t.Errorf("the card is %+v", card)
+	}
+}
