@@ -92,6 +92,9 @@ type phoneKeys map[string]*ecdh.PrivateKey
 
 // makePhone makes m a phone, with the key in a file or else a fresh one.
 func (a *app) makePhone(m, gateway *roster.Member, file string, fresh phoneKeys) error {
+	if a.planted(file) {
+		return withNext(fmt.Errorf("another user put %s in a shared folder, and so knows its key", file), "keep phones' keys in a folder of your own")
+	}
 	key, err := a.readPhoneKey(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		key, err = phone.NewKey()

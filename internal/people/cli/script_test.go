@@ -34,6 +34,12 @@ func TestScripts(t *testing.T) {
 
 func scriptParams() testscript.Params {
 	return testscript.Params{
+		Condition: func(name string) (bool, error) {
+			if name != "root" {
+				return false, fmt.Errorf("unknown condition %q", name)
+			}
+			return os.Geteuid() == 0, nil
+		},
 		RequireExplicitExec: true,
 		Setup:               setUpScript,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
