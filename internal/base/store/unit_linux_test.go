@@ -46,3 +46,14 @@ func TestAnAdminCanReadTheStampThatItsAgentMade(t *testing.T) {
 		t.Errorf("its mode is %v", info.Mode())
 	}
 }
+
+// This is expected to fail: it passes while the bug shows. It stands in for a file system that has lost a time of birth.
+func TestKnownIssueAStampThatLostItsTimeOfBirthIsACopy(t *testing.T) {
+	stamp := filepath.Join(t.TempDir(), stampPrefix+"1")
+	check(t, os.WriteFile(stamp, nil, 0o600))
+	id, err := fileID(stamp)
+	check(t, err)
+	if ok, _ := vouches(stamp, []byte(strings.Fields(id)[0]+" 1.000000000")); ok {
+		t.Error("the bug is gone")
+	}
+}
