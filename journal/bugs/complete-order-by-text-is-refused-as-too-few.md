@@ -6,7 +6,9 @@
 
 **Cause.** A fix caused it. A signature covers its whole list, and the clinic would have barred the tablet on five, so it left the line out.
 
-**Still open.** The clinic leaves the line out, and says to send `order --key`. The list's own signers can now add such a signature too, on the phone alone, so those who completed the order are always enough. Once the removal is logged, its entry's votes do.
+**Fixed for short lists.** Once the admins have changed, a tool that signs against up to 8 devices also signs against each alone, and a text takes those signatures. That costs two more signatures for each device, so longer lists go without. `TestASiteThatMissedARiseObeysATextForOneDeviceOfAShortList` shows it.
+
+**Still open** for longer lists, earlier tools, and lists that were signed before the change. The clinic leaves the line out, and says to send `order --key`. The list's own signers can now add such a signature too, on the phone alone, so those who completed the order are always enough. Once the removal is logged, its entry's votes do.
 
 **Tried and undone.** Taking as few signatures of the line as bar the phone: four, beside the sixth. A second independent tester (a model) pasted the texts in two orders at two devices. Each took another four, and when they met both barred the tablet for good. A fixed order would not do: the clinic is then always one signature short of the quorum that it knows, and the fifth signer's tool can bring that. No rule at the reader can split a signature.
 
