@@ -22,7 +22,7 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 | 4aab7339, 3e2a23cc | The lab keeps hubs on separate machines, and the run of 30,000 got 128 in place of 80 | Repeating it takes the cluster. The README gives both runs |
 | 6a195320, 5012c80a | Three `e2e` tests run at once, not five, and the busiest scenarios never overlap | No assertion changed, but that load had shown three real bugs. Not run again |
 | 174c8773 | The standby's promise assumes that neither machine is overloaded | The promise was new, but was fitted to a slow takeover, which is a known issue |
-| none | 48,000 landing seeds ran, of the 100,000 that were wanted | Landing runs also begin only in format 4, though the first 1,000 pass in format 5. Two unreviewed fixes to the independent judge were not identified |
+| none | 48,000 landing seeds ran, of the 100,000 that were wanted | Two unreviewed fixes to the independent judge were not identified |
 
 ## Restored since
 

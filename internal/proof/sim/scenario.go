@@ -109,6 +109,9 @@ const Rising = 3 * Bounded
 // Landing is the first of the seeds that have a debate in place of a storm, and check that what is approved lands.
 const Landing = 4 * Bounded
 
+// NewLanding is the first of those whose logs are in the newest format, and not in format 4.
+const NewLanding = Landing + Bounded/2
+
 // Switching is the first of the seeds whose logs begin in format 3, and switch during the storm.
 const Switching = 10 * Bounded
 
@@ -135,7 +138,11 @@ func stormFor(seed uint64, rng *rand.Rand) scenario {
 		return s
 	}
 	if seed >= Landing {
-		return drawLanding(rng)
+		s := drawLanding(rng)
+		if seed >= NewLanding {
+			s.Format = roster.LatestFormat
+		}
+		return s
 	}
 	s := drawScenario(rng)
 	if seed < Bounded {

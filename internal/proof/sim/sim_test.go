@@ -71,6 +71,9 @@ func TestSeeds(t *testing.T) {
 				if seed%4 == 1 && seed < Bounded && *format == 0 {
 					run(Landing + seed)
 				}
+				if seed%8 == 7 && seed < Bounded && *format == 0 {
+					run(NewLanding + seed)
+				}
 				if seed%8 == 3 && seed < Bounded && *format == 0 {
 					run(Lightly + seed)
 				}
