@@ -56,7 +56,8 @@ func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 		return
 	}
 	covered := len(theirs.Items) < directItems && !exceeds(theirs.Items, r.holdings().items)
-	if covered || among(theirs.Items, r.holdings().wholeItem()) {
+	same := among(theirs.Items, r.holdings().wholeItem()) && !among(theirs.Items, unbriefedItem)
+	if covered || same {
 		g.level, g.levelAt = true, r.now.Boot
 		r.levelled[from] = g
 		r.v.soon()

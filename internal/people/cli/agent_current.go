@@ -76,8 +76,10 @@ func (s *sitting) level(ctx context.Context) error {
 		needs = min(needs, a.Q()-1)
 	}
 	if len(peers) == 0 {
-		for _, link := range status.Links[:min(len(status.Links), mostNeighbours)] {
-			peers = append(peers, link.Key)
+		for _, link := range status.Links {
+			if len(peers) < mostNeighbours && s.ledger.Roster().Has(link.Key) && !s.ledger.Barred(link.Key) {
+				peers = append(peers, link.Key)
+			}
 		}
 		needs = len(peers)
 	}

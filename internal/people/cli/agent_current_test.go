@@ -26,10 +26,11 @@ type returningDevice struct {
 	missed   chain.Bundle
 	cutOff   bool
 	slow     bool
+	status   api.Status
 	approved bool
 }
 
-func (d *returningDevice) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
+func (d *returningDevice) Status(context.Context) (api.Status, error) { return d.status, nil }
 
 func (d *returningDevice) Requests(context.Context) (api.Requests, error) {
 	return api.Requests{Open: []delegation.Request{d.request}}, nil
@@ -69,7 +70,11 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 	revocation, err := other.Sign(signer.Options{})
 	needed(t, err)
 
-	for name, d := range map[string]*returningDevice{"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}, "is slow": {slow: true}} {
+	beside := api.Status{Key: org.Key("clinic-1-gateway"), Links: []api.Link{{Key: hire.Add[0].Key}}}
+	for name, d := range map[string]*returningDevice{
+		"is the only voucher, beside the newcomer": {cutOff: true, status: beside},
+		"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}, "is slow": {slow: true},
+	} {
 		d.Ledger, d.request = org.Ledger(), delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}
 		admin := chaintest.AdminName(1)
 		keyFile := filepath.Join(t.TempDir(), admin)
@@ -78,7 +83,7 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 		needed(t, err)
 		heard := map[wire.Hash]time.Time{hire.ID(): time.Now().Add(-2 * settleFor)}
 		troubles := (&agent{sitting: s, delegates: true, currency: currency{heard: heard}}).round(t.Context(), true)
-		if d.approved != (name == "missed nothing") {
+		if d.approved != (name == "missed nothing" || d.status.Links != nil) {
 			t.Errorf("an agent that %s approved: %v, and said %v", name, d.approved, troubles)
 		}
 	}
