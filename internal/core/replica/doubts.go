@@ -30,9 +30,8 @@ func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
 	voters := map[wire.Hash][]wire.Key{}
 	for admin, entries := range v.endorsement.attended {
 		for entry := range lists.Set(entries) {
-			if d.heard[admin] {
-				voters[entry] = append(voters[entry], admin)
-			}
+			// One who is unheard counts among the absent, but may be the only one to name the entry.
+			voters[entry] = lists.Filter(append(voters[entry], admin), func(voter wire.Key) bool { return d.heard[voter] })
 		}
 	}
 	absent, nodes, never := d.unheard(l.Head()), l.Nodes(), map[wire.Hash]bool{}

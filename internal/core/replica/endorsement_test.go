@@ -437,3 +437,21 @@ func TestOldVotesByFastClocksDoNotGrowNew(t *testing.T) {
 		t.Error("it has a lease")
 	}
 }
+
+func TestAnEntryThatOnlyARecoveredRecordNamesIsStillInDoubt(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	lost := chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
+	for _, admin := range m.org.Admins[:5] {
+		challenge, _ := g.Challenge()
+		a, _ := seal.Attend(m.org.Scope, admin, challenge, lost.Hash)
+		a.Recovered = true
+		if err := g.TakeAttendance(g.time(), a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if g.voteInTurn(m.opener(), g.time().Wall, m.org.Admins[4:]...); m.run(time.Minute, g.leased) {
+		t.Error("it has a lease")
+	}
+}

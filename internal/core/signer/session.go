@@ -125,6 +125,9 @@ func (s *Session) Roster() *roster.Roster {
 	return r
 }
 
+// MarkRecovered notes that the record may lack votes which the ledger lacks too.
+func (s *Session) MarkRecovered() { s.rules.MarkRecovered() }
+
 // Saved returns the membership as it will be once the saved entries are accepted.
 func (s *Session) Saved() *roster.Roster { return s.Tip.Roster }
 

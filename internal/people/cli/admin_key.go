@@ -90,7 +90,7 @@ every device at which you signed lately has been in touch.`,
 			if err := a.vouchForVotes(ctx, svc, "Has every vote made with this key reached this device?"); err != nil {
 				return err
 			}
-			s, current := &sitting{app: a, svc: svc, key: key}, levelWithVouchers(ctx, svc)
+			s := &sitting{app: a, svc: svc, key: key}
 			if err := s.load(ctx); err != nil {
 				return err
 			}
@@ -105,9 +105,7 @@ every device at which you signed lately has been in touch.`,
 				if lost || key.Copied() || session.Adopted > 0 {
 					s.forfeitUses(session)
 				}
-				if !current {
-					record.MarkRecovered()
-				}
+				session.MarkRecovered()
 				return nil
 			})
 			if err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 	"qmesh/internal/core/signer"
@@ -99,7 +100,7 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earl
 	if err != nil {
 		return err
 	}
-	attendance.Recovered = session.Record.Recovered
+	attendance.Recovered = session.Record.Recovered() && s.ledger.Head().Header.Format >= chain.RecoveredFormat
 	if err := s.svc.Attend(ctx, attendance); err != nil || !attendance.Recovered {
 		return err
 	}
@@ -143,19 +144,4 @@ func checkNotRestored(ctx context.Context, svc api.Service) error {
 		return withNext(errors.New("a voucher was restored too, and may have lost the same votes"), advice)
 	}
 	return err
-}
-
-// levelWithVouchers reports whether a device holds all that a quorum of vouchers do, of which none waits after a restore.
-// A record that is recovered at any other may lack votes for an accepted entry.
-func levelWithVouchers(ctx context.Context, svc api.Service) bool {
-	l, err := peekLedger(ctx, svc)
-	status, statusErr := svc.Status(ctx)
-	if err != nil || statusErr != nil || status.Restored {
-		return false
-	}
-	a := l.Roster().Authority()
-	answering, _ := svc.Answering(ctx, a.Sealers()) // with no daemon, none does
-	others := lists.Without(answering, []wire.Key{status.Key})
-	level, _ := svc.Level(ctx, others)
-	return len(answering)-len(others)+len(level) >= a.Q()
 }

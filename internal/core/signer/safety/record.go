@@ -61,8 +61,6 @@ type Record struct {
 	Authority *removal.Authority `cbor:"40,keyasint,omitzero"`
 	// Pledges holds the delegates' requests that the key has signed, until the log has spent their uses.
 	Pledges []Pledge `cbor:"50,keyasint,omitempty"`
-	// Recovered means that the record may lack votes which the vouchers have lost too. Each new vote says so, until one is accepted.
-	Recovered bool `cbor:"60,keyasint,omitempty"`
 }
 
 // A Link names an entry and its parent.
@@ -106,9 +104,6 @@ func (r *Record) Clone() *Record {
 	c.Tallies, c.Pledges = slices.Clone(r.Tallies), slices.Clone(r.Pledges)
 	return &c
 }
-
-// MarkRecovered sets Recovered, unless earlier releases must still read the record.
-func (r *Record) MarkRecovered() { r.Recovered = r.Format >= chain.RecoveredFormat }
 
 // Top returns the slot that the next vote must be above.
 func (r *Record) Top() chain.Slot {
@@ -243,9 +238,7 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.Seen, r.Head, r.HeadVotes = head.Header.Slot, head.Hash, head.Votes
 		r.Pledges = lists.Filter(r.Pledges, func(p Pledge) bool { return head.Roster.Unspent(p.Uses) })
 	}
-	r.Recovered = r.Recovered && !slices.ContainsFunc(r.Votes, func(b Ballot) bool {
-		return b.Vote.Recovered() && l.Accepted(chain.Ref{Position: b.Entry.Header.Position, Hash: b.Vote.Entry})
-	})
+	r.endRecovery(head)
 	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
 	r.Witnessed = lists.Filter(r.Witnessed, func(w chain.Record) bool { return len(w.Votes) > 0 && Above(w.Entry.Header.Slot, r.Seen) })
 	r.Doubted = lists.Filter(r.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, r.Seen) })

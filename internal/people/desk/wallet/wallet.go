@@ -251,7 +251,7 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 		return Signed{}, err
 	}
 	if slices.ContainsFunc(taps, func(t Tap) bool { return t.Recovered }) {
-		s.Record.MarkRecovered()
+		s.MarkRecovered()
 	}
 	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
 	unattended := slices.ContainsFunc(taps, Tap.unattended)
