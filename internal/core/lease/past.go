@@ -22,6 +22,8 @@ type past struct {
 	logged origin
 	// ended holds the roster's expiries that have surely passed, and coming the others, both in order. Views share ended.
 	ended, coming []roster.Expiry
+	// doubted counts the first of coming, which have passed only by the agreed date.
+	doubted int
 }
 
 // unsetGap is how far behind the log a clock must be to count as never set. Less may be an admin's wrong time zone.
@@ -80,7 +82,19 @@ func (c *calendar) step(now time.Duration) time.Duration {
 		c.unsaved = true
 	}
 	if len(c.coming) == 0 {
+		c.doubted = 0
 		return pace.Never
 	}
-	return now + min(c.coming[0].Time().Sub(sure), 24*time.Hour)
+	return now + min(c.coming[0].Time().Sub(sure), c.stepDoubted(now), 24*time.Hour)
+}
+
+// stepDoubted has the date saved as it passes an expiry, so that no later boot counts on from before that. It returns the time until the next.
+func (c *calendar) stepDoubted(now time.Duration) time.Duration {
+	date := time.UnixMilli(c.agreed.date(now))
+	passed := sort.Search(len(c.coming), func(i int) bool { return date.Before(c.coming[i].Time()) })
+	c.unsaved, c.doubted = c.unsaved || passed > c.doubted, passed
+	if passed == len(c.coming) {
+		return pace.Never
+	}
+	return c.coming[passed].Time().Sub(date)
 }

@@ -165,3 +165,20 @@ func TestAClockThatIsFastAtABootStartsNoRuleAndEndsNoAccessForGood(t *testing.T)
 		t.Error("rules still start late after a renewal")
 	}
 }
+
+func TestAnAccessThatEndsBetweenTwoBootsStaysEnded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	w.giveAccess(3 * time.Hour)
+	d := w.laptop(1)
+	move(1, d)
+	d.keeper = nil
+	w.Run(2 * time.Hour)
+	d.boot()
+	w.Run(time.Hour + time.Minute)
+	d.skew = -30 * time.Minute
+	d.boot()
+	if ahead, known := d.ahead(); known && ahead < -time.Minute {
+		t.Errorf("the date has gone back by %v, to before the end", -ahead)
+	}
+}
