@@ -14,7 +14,6 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 | 9f8c2240, 9b8d2676 | `cut-off` excuses a closed quorum's removals | `reported` now requires a report, with no excuse. But no run keeps a quorum open, as the tools do in format 5, and `oracle.open` would take one for closed |
 | 9b8d2676, a847e21d | Rules that the formats share are weakened only in the newest | Formats 3 and 4 are both released. `-weaken -format N` runs them, but CI does not, and neither did this review |
 | before 58bc3ff | The reach tests require neither `site-load` nor `hub-load` | Of their 160 seeds, 11 miss the first and one the second |
-| 0edd8ba5 | The simulated thin hubs leave out `recovery` | The test's two seeds pass with it, so it can go back. Three of eight seeds had missed it |
 | 69d9ca2e, since that release | A lost site may put 5,200 entries in its NAT, not 2,000 | It is the cost of finding a lone way by TCP in 30 s, which outranks the budget |
 | da19de4f, 02455aa3 | A silent hub may be tried 500 times a second, not 33 | Finding one way among 15,000 members in 30 s needs that rate. No test has a thin hub return under it |
 | 67391cdf | A rule that failed `hubs-stall` holds only above 15,000 members | No such scenario runs at that size |
@@ -29,6 +28,7 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 | commit | what is back |
 |---|---|
 | 0fc66ce3 | Inside one entry, `in-order` excuses no rejected change |
+| 0edd8ba5 | The simulated thin hubs require `recovery` |
 | 0478925e | CI plays every independent story, and `backlog`, `crossed`, `reseat` and `sole-holder`. It still omits `auditors`, `one-fault` and `quick-heals`, the only checks of two promises |
 | 174c8773 | "Never reordered or rolled back", and the promises on exports, on sleep and old disks, and on one fault's bound |
 | 0a26b11d | About half of the old disks go unnoticed, and `TestSeeds` checks that share |

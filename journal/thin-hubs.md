@@ -187,4 +187,5 @@ Each row is one run of `thin-hubs.yaml`, unchanged.
 | **and they go on waiting while the hub is congested** (shipped) | 5 | 0 |
 
 Announcing was a wrong guess. Vouchers need an entry before they can seal it, and the round trips for it doubled the time to the seal.
-In the last run the slowest device had all three entries after 50 s. Leases under a flood were not run again.
+In the last run the slowest device had all three entries after 50 s. A later one on busy cores passed with 60 s, which is all that the scenario allows, so it is not in CI.
+Having each gateway follow only one congested hub halved the pushes and gained nothing: one device was still behind at 60 s. Leases under a flood were not run again.

@@ -115,7 +115,7 @@ func TestRemovalsCrossHubsWhoseUplinksAreThin(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o.Design = Shipped
-			if r := Run(seed, o); r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[NoCrash] != "" {
+			if r := Run(seed, o); r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[Recovery]+r.Misses[NoCrash] != "" {
 				t.Error(r)
 			}
 		})
