@@ -92,6 +92,9 @@ func (n *Node) whereabouts() []netip.AddrPort {
 func (n *Node) reachedOutside(p *peer, seen netip.AddrPort) {
 	s := &n.self
 	s.rtt += (p.rtt - s.rtt) / 4
+	if s.quickest == 0 || p.took < s.quickest {
+		s.quickest = p.took
+	}
 	if !n.view.Known(p.key) || !n.worthTrying(seen) && !n.site.Own(seen.Addr()) {
 		return
 	}

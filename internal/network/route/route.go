@@ -62,8 +62,8 @@ type Dial struct {
 	Addr netip.AddrPort
 	// Name is the server name to send, if any.
 	Name string
-	// Within is how long the far machine has to take the connection.
-	Within time.Duration
+	// Within is how long the far machine has to take the connection. One that does before Soonest is some nearer machine.
+	Within, Soonest time.Duration
 }
 
 // A Snapshot is all that is needed to pass one peer's tunnel and link packets without the Node.

@@ -32,8 +32,9 @@ type self struct {
 	newWayAt time.Duration
 	// asked and rechecked pace what an outsider can prompt.
 	asked, rechecked time.Duration
-	// rtt is that of peers beyond the LAN.
-	rtt timing.RTT
+	// rtt is that of peers beyond the LAN, and quickest the least that one has taken to answer.
+	rtt      timing.RTT
+	quickest time.Duration
 }
 
 func (n *Node) isHub() bool { return n.self.open && n.view.IsVoucher(n.cfg.Key) }

@@ -79,7 +79,8 @@ func (n *Node) dialWithin(p *peer, first *packet.Packet, within time.Duration) (
 		d := n.findDial(Hop{Addr: place.Addr})
 		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
 			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
-			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name, Within: within})
+			n.dials = append(n.dials, d)
+			n.out.Dials = append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name, Within: within, Soonest: n.self.quickest / 2})
 		}
 		if d != nil && d.key == p.key && first != nil {
 			d.first = new(*first)

@@ -158,11 +158,12 @@ func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
 func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(dialling, d.Within)
 	defer cancel()
+	began := time.Now()
 	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
 	if err != nil {
 		return nil, err
 	}
-	m.noteAccepted(d.Key, true)
+	m.noteAccepted(d.Key, time.Since(began) >= d.Soonest)
 	conf := m.tls.Clone()
 	conf.ServerName = d.Name
 	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
@@ -179,7 +180,7 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	return conn, nil
 }
 
-// HandleAccepted has f told of each dial that is taken, before its handshake, and again with false if that shows some other machine.
+// HandleAccepted has f told of each dial that is taken, before its handshake, and again if that shows some other machine.
 func (m *Mux) HandleAccepted(f func(peer wire.Key, mayBePeer bool)) { m.streams.onAccepted.Store(&f) }
 
 func (m *Mux) noteAccepted(peer wire.Key, mayBePeer bool) {
