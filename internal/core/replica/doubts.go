@@ -109,6 +109,13 @@ func (d doubts) awaited(n *chain.Node) (admins []wire.Key) {
 
 func (d doubts) heardEnough(n *chain.Node) bool { return len(d.awaited(n)) == 0 }
 
+// rememberedBy reports whether those of an entry's voters who have kept their records include one of every quorum.
+func (d doubts) rememberedBy(n *chain.Node) bool {
+	a := n.Judges()
+	kept := lists.Filter(n.Votes, func(vote chain.Vote) bool { return !slices.Contains(d.forgot, vote.Admin) })
+	return len(a.Admins)-len(kept) < a.K
+}
+
 // endWith reports whether n extends all that may have been sealed.
 func (d doubts) endWith(n *chain.Node) bool {
 	extends := func(other *chain.Node) bool { return d.ledger.Extends(n.Ref(), other.Ref()) }

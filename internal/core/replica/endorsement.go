@@ -146,7 +146,7 @@ func (v *vouching) endorsing(isNew func(chain.Vote) bool) []*chain.Node {
 		if _, sealable := v.r.ledger.Ballot(n); !sealable || slices.Contains(v.endorsement.stored, n.Hash) {
 			return false
 		}
-		return lists.Every(n.Votes, isNew) && (v.reseats(n) || doubts.endWith(n))
+		return lists.Every(n.Votes, isNew) && (v.reseats(n) && doubts.rememberedBy(n) || doubts.endWith(n))
 	})
 }
 

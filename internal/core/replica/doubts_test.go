@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/signer"
+)
+
+func TestAReseatByRecoveredKeysProvesNothing(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Admins: 5, Devices: chaintest.Clinics(1, 2), Cheap: true})
+	l, records := o.Ledger(), make([]signer.Record, 4)
+	for turn := range 3 * len(records) {
+		i := turn % len(records)
+		s := signer.Admin{Key: o.Admins[i], Record: &records[i], Rand: rand.NewChaCha8([32]byte{}), Now: time.Unix(1e9, 0)}.Begin(l)
+		items := s.Survey().Waiting
+		if turn == 0 {
+			item, _ := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{o.Key("clinic-1-gateway")}), Reseat: true})
+			items = append(items, item)
+		}
+		_ = s.Approve(items...) // any failure leaves no reseat, which is checked below
+		result, _ := s.Sign(signer.Options{})
+		_, _ = l.Add(result.Bundle)
+	}
+	for recovered, want := range []int{1, 1, 0} {
+		v := vouching{r: &Replica{ledger: l, restoration: restoration{forgot: lists.Map(o.Admins[:recovered], wire.Signer.Public)}}}
+		if got := len(v.endorsing(func(chain.Vote) bool { return true })); got != want {
+			t.Errorf("with %d recovered keys, %d entries endorse the log", recovered, got)
+		}
+	}
+}
