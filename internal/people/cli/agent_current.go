@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -69,7 +70,10 @@ func (s *sitting) level(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a := s.ledger.Roster().Authority().Sealing()
+	if status.Restored {
+		return errors.New("this device was restored, and may have lost a revocation")
+	}
+	a, ask := s.ledger.Roster().Authority().Sealing(), s.levelIfProven
 	peers := lists.Filter(a.Vouchers, func(key wire.Key) bool { return key != status.Key && !s.ledger.Barred(key) })
 	needs := min(a.Q(), len(peers))
 	if a.IsVoucher(status.Key) && needs > 1 {
@@ -81,10 +85,19 @@ func (s *sitting) level(ctx context.Context) error {
 				peers = append(peers, link.Key)
 			}
 		}
-		needs = len(peers)
+		needs, ask = len(peers), s.svc.Level
 	}
-	if level := askEach(ctx, peers, needs, s.svc.Level); level < needs {
+	if level := askEach(ctx, peers, needs, ask); level < needs {
 		return fmt.Errorf("this device may have missed a revocation, since only %d of the %d devices that it needs have shown what they hold", level, needs)
 	}
 	return nil
+}
+
+// levelIfProven leaves out the vouchers that wait after a restore.
+func (s *sitting) levelIfProven(ctx context.Context, vouchers []wire.Key) ([]wire.Key, error) {
+	proven, err := s.svc.Answering(ctx, vouchers)
+	if len(proven) == 0 {
+		return nil, err
+	}
+	return s.svc.Level(ctx, proven)
 }

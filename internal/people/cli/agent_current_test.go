@@ -27,6 +27,7 @@ type returningDevice struct {
 	cutOff   bool
 	slow     bool
 	status   api.Status
+	unproven bool
 	approved bool
 }
 
@@ -42,7 +43,7 @@ func (d *returningDevice) Request(context.Context, delegation.Request) error {
 }
 
 func (d *returningDevice) Answering(_ context.Context, keys []wire.Key) ([]wire.Key, error) {
-	if d.slow {
+	if !d.cutOff && !d.unproven {
 		return keys, nil
 	}
 	return nil, nil
@@ -74,6 +75,7 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 	for name, d := range map[string]*returningDevice{
 		"is the only voucher, beside the newcomer": {cutOff: true, status: beside},
 		"missed nothing": {}, "missed a revocation": {missed: revocation.Bundle}, "is cut off": {cutOff: true}, "is slow": {slow: true},
+		"hears only a restored voucher": {unproven: true},
 	} {
 		d.Ledger, d.request = org.Ledger(), delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}
 		admin := chaintest.AdminName(1)
