@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/seal"
 )
 
 // This is expected to fail: it passes while the bug shows. All that can be asked is just as it would be if the lost entry had never been made.
@@ -40,5 +41,25 @@ func TestKnownIssueAStolenVoucherAndAStaleOneProveARestoredOne(t *testing.T) {
 func TestKnownIssueOldVotesByFastClocksPassForNewIfTheyComeLate(t *testing.T) {
 	if !wakesOnOldVotes(t, 6*time.Minute) {
 		t.Error("the bug is gone: it has no lease")
+	}
+}
+
+// This is expected to fail too. The recovered record has lost nothing, but could have lost the fifth vote.
+func TestKnownIssueOneRecoveryLeavesAWithdrawnEntryInDoubt(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	withdrawn := chaintest.Child(m.org.Head, m.org.Add(newcomer("typo")))
+	_, _ = g.Forgot(g.time(), m.org.Admins[4].Public())
+	for _, admin := range m.org.Admins[:4] {
+		challenge, _ := g.Challenge()
+		a, _ := seal.Attend(m.org.Scope, admin, challenge, withdrawn.Hash)
+		if err := g.TakeAttendance(g.time(), a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.attendedBy(m.org.Admins[4:]...)
+	if g.voteInTurn(m.opener(), g.time().Wall, m.org.Admins[:5]...); m.run(time.Minute, g.leased) {
+		t.Error("the bug is gone: it has a lease while a laptop is off")
 	}
 }
