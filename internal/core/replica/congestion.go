@@ -25,7 +25,31 @@ func (r *Replica) awaitsSpared() bool {
 
 // relent ends the long wait for a hub that has fallen silent.
 func (r *Replica) relent(l *link) {
-	if l.patience == congestedPatience && r.spares(l) && !slices.Contains(r.v.around.Hubs, l.peer) {
+	if l.sentAt+l.patience == r.sparing.until && r.spares(l) && !slices.Contains(r.v.around.Hubs, l.peer) {
 		l.patience = turn
+	}
+}
+
+// A sparing is the one wait that all the hubs share, so that liars who claim congestion cannot each have their own.
+// It is renewed when the log grows, or when nobody is ahead.
+type sparing struct {
+	length uint64
+	until  time.Duration
+}
+
+// extendPatience gives a pull what is left of that wait.
+func (r *Replica) extendPatience(l *link) {
+	s := &r.sparing
+	if s.until == 0 || s.length != r.length() {
+		*s = sparing{r.length(), r.now.Boot + congestedPatience}
+	}
+	if waitedForGateway := r.soleFeed && l.peer != r.feed; !waitedForGateway {
+		l.patience = max(l.patience, s.until-r.now.Boot)
+	}
+}
+
+func (r *Replica) renewSparing() {
+	if r.sparing.until != 0 && !slices.ContainsFunc(r.links, r.ahead) {
+		r.sparing = sparing{}
 	}
 }

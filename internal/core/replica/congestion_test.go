@@ -11,6 +11,12 @@ import (
 )
 
 func TestCongestedHubsAreAskedOneAtATime(t *testing.T) {
+	t.Run("for 12 s in all, or two liars could take 24", func(t *testing.T) { askCongestedHubs(t, 10*time.Second, false) })
+	t.Run("unless the first falls silent", func(t *testing.T) { askCongestedHubs(t, 2*time.Second, true) })
+}
+
+// askCongestedHubs wants one pull in a while, and one to every hub soon after.
+func askCongestedHubs(t *testing.T, while time.Duration, fallSilent bool) {
 	m := newMesh(t, 4, 1)
 	behind := m.start(gateway(4))
 	m.org.Fill(2, 0)
@@ -28,14 +34,14 @@ func TestCongestedHubsAreAskedOneAtATime(t *testing.T) {
 		return body
 	}
 	m.link(behind, hubs...)
-	if m.run(10*time.Second, behind.atHead); pulls != 1 {
-		t.Errorf("it sent %d pulls in 10 s", pulls)
+	if m.run(while, behind.atHead); pulls != 1 {
+		t.Errorf("it sent %d pulls in %v", pulls, while)
 	}
-	if m.run(5*time.Second, behind.atHead); pulls != 2 {
-		t.Errorf("it sent %d pulls in 15 s", pulls)
+	if fallSilent {
+		behind.Survey(behind.time(), lease.Surroundings{Congested: true})
+		behind.drain()
 	}
-	m.tamper = nil
-	behind.Survey(behind.time(), lease.Surroundings{Congested: true})
-	behind.drain()
-	m.await("it waits no longer for a hub that is silent", 2*time.Second, behind.atHead)
+	if m.run(5*time.Second, behind.atHead); pulls < len(hubs) {
+		t.Errorf("it had sent %d pulls 5 s later", pulls)
+	}
 }

@@ -62,6 +62,7 @@ type puller struct {
 	doubted int
 	// raceAt is when another link may next be raced against a slow answer, and raceGap how long before that the last was.
 	raceAt, raceGap time.Duration
+	sparing         sparing
 	// levelled holds the members that Level has asked.
 	levelled map[wire.Key]levelling
 }
@@ -83,6 +84,7 @@ func (r *Replica) pull(peer wire.Key) {
 func (r *Replica) fetch() {
 	r.fetchAt = Never
 	r.takeOffers()
+	r.renewSparing()
 	r.fetchFrom(true)
 	r.fetchFrom(false)
 	if r.hint != (wire.Key{}) && r.due(r.hintAt) && !r.awaitsSpared() {
@@ -149,7 +151,7 @@ func (r *Replica) fetchFrom(members bool) {
 func (r *Replica) ask(l *link, budget int) {
 	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
 	if r.spares(l) {
-		l.patience = congestedPatience
+		r.extendPatience(l)
 	}
 	if r.bringsList(l) {
 		r.draw(l)
