@@ -105,7 +105,8 @@ func (o *oracle) accusations(l *chain.Ledger) (all []accusation, ok bool) {
 			for _, key := range order.Keys {
 				var against []chain.Withdrawal
 				for _, other := range admins {
-					if word := last[opinion{other.Key, key}]; slices.Contains(word.Opposes, admin.Key) {
+					overrules := other.Key != admin.Key || l.Roster().Format() < 5
+					if word := last[opinion{other.Key, key}]; overrules && slices.Contains(word.Opposes, admin.Key) {
 						against = append(against, word)
 					}
 				}

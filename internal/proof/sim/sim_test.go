@@ -154,6 +154,12 @@ func TestAToolCountsNoSignatureThatItsDeviceHasSeenSuperseded(t *testing.T) {
 	}
 }
 
+func TestAnAdminWhoTookASignatureBackMaySuspendAgain(t *testing.T) {
+	if r := Run(Accusing+9108400, nil); r.Failure != nil {
+		t.Error(r.Failure)
+	}
+}
+
 func TestSeedsThatOnceReordered(t *testing.T) {
 	for seed, cause := range map[uint64]string{
 		1090005908:       "an admin rejected a change that it had seen saved",
