@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,8 +28,9 @@ func (s *sitting) checkPhones(c roster.Change) error {
 	if s.phonesUpdated || len(unlisted) == 0 || len(r.AllPhones()) == 0 {
 		return nil
 	}
-	return withNext(fmt.Errorf("%w: phones would send to %s unencrypted, since their settings do not list it", roster.ErrInvalid, unlisted[0]),
-		"use private addresses, or update each phone from 'qmesh phone show NAME --subnet %s' and then pass --%s to 'route add' or 'set range'", unlisted[0], phonesUpdated)
+	all := strings.ReplaceAll(strings.Trim(fmt.Sprint(unlisted), "[]"), " ", ",")
+	return withNext(fmt.Errorf("%w: phones would send to %s unencrypted, since their settings do not list that", roster.ErrInvalid, all),
+		"use private addresses, or update each phone from 'qmesh phone show NAME --subnet %s' and then pass --%s to 'route add' or 'set range'", all, phonesUpdated)
 }
 
 // comingSubnets returns those of the waiting changes, whose proposers may not have known of a phone.
