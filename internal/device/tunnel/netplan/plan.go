@@ -288,7 +288,7 @@ func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
 	named := func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name }
 	visited := slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Hosts.Contains(local.Own) })
 	switch {
-	case !visited && !p.travels(s.Places) && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
+	case !visited && !p.travels(local.Link, s.Places) && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
 		return false
 	case slices.ContainsFunc(p.Proved, holds), slices.ContainsFunc(s.Settings.Subnets, named):
 		return false
@@ -298,14 +298,14 @@ func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
 	return slices.ContainsFunc(f.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(local.Own) })
 }
 
-// travels reports whether the machine has been proved at some clinic, and has none of the addresses that it had there.
-func (p *Plan) travels(places []Proof) bool {
+// travels reports whether a link has been proved at some clinic, and the machine has none of the addresses that it had there.
+func (p *Plan) travels(link Link, places []Proof) bool {
 	for _, local := range p.Neighbours {
 		if slices.ContainsFunc(places, func(place Proof) bool { return place.Own == local.Own }) {
 			return false
 		}
 	}
-	return len(places) > 0
+	return slices.ContainsFunc(places, func(place Proof) bool { return place.Link.Name == link.Name })
 }
 
 // ClearsCallers reports whether a new proof has shown that whoever can call this machine from a fenced address is the clinic's.

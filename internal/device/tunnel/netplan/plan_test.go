@@ -209,7 +209,8 @@ func TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers(t *testing.T) {
 		"away":                     {Learned: netplan.Learned{Called: called}},
 		"proved":                   {Learned: netplan.Learned{Called: called, Proofs: proofs}},
 		"away, after a visit":      {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: lan.Prefix, Own: lan.Own.Next()}}}},
-		"away from another clinic": {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Own: netip.MustParseAddr("192.168.9.5")}}}},
+		"away from another clinic": {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Link: lan.Link, Own: netip.MustParseAddr("192.168.9.5")}}}},
+		"proved on another link":   {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Own: netip.MustParseAddr("192.168.9.5")}}}},
 		"proved once":              {Learned: netplan.Learned{Called: called, Places: proofs}},
 		"named":                    {Learned: netplan.Learned{Called: called}, Settings: hostconf.Settings{Subnets: []hostconf.Subnet{{Hosts: netplan.Single(lan.Own), Link: lan.Link.Name}}}},
 	} {
