@@ -170,6 +170,9 @@ func findGateways(proofs []netplan.Proof, r *roster.Roster, n netplan.Neighbourh
 			return slices.ContainsFunc(n.Networks, func(local netplan.Network) bool { return local.Own == p.Own && local.Prefix.Contains(a) })
 		}
 		known := lists.Filter(r.Principal(witness).Shared, onLAN)
+		if len(known) > 0 && p.Via.IsValid() && !slices.Contains(known, p.Via) && routerMAC(p.Link, known[0]) == "" {
+			known = nil // a new pair has yet to take its address
+		}
 		for _, own := range addressesOf(p.Gateway) {
 			if onLAN(own.Addr()) {
 				known = append(slices.Clip(known), own.Addr())

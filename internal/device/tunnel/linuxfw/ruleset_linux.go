@@ -265,7 +265,9 @@ func (r ruleset) mayLeave() []phrase {
 		}
 	}
 	for _, u := range r.Outward {
-		rules = append(rules, rule(to.linkAt(u.Link.Index), to.in(rangesSet), nextHop(u.Router), back))
+		for _, members := range r.Peopled {
+			rules = append(rules, rule(to.linkAt(u.Link.Index), to.hosts(members), nextHop(u.Router), back))
+		}
 	}
 	for _, local := range r.Proved { // a former gateway still tracks the LAN's answers, which are not its own
 		out := to.linkAt(local.Link.Index)

@@ -51,6 +51,8 @@ type Plan struct {
 	// Returns lead answers to the mesh's addresses back through the gateway, and Outward are the routers that must not get those. Both last as Proved does.
 	Returns []Return
 	Outward []Uplink
+	// Peopled are the addresses that they concern. A caller from the rest of Ranges is no member, and may be behind a local router.
+	Peopled []netip.Prefix
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -160,7 +162,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Onward = n.onward(p.Proved)
-	p.answerByGateways(n, s.Proofs)
+	p.answerByGateways(n, s.Proofs, f.given())
 	p.search(n.Search)
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)

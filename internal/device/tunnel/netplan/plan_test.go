@@ -232,3 +232,14 @@ func TestOnlyAGatewayMayBeTheRouterForAnswersToTheMesh(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyMembersAnswersAreLedPastAWideRoute(t *testing.T) {
+	n := plantest.LAN("192.168.1.5/24", "192.168.1.1")
+	lan := n.Networks[0]
+	n.Networks = append(n.Networks, netplan.Network{Prefix: netip.MustParsePrefix("100.0.0.0/8"), Link: lan.Link})
+	proofs := []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own, Via: lan.Own.Next()}}
+	p := netplan.New(plantest.Fence(2, 4), n, netplan.Situation{Learned: netplan.Learned{Proofs: proofs}})
+	if to := p.Returns[0].To; !netplan.SetOf(to).Contains(p.Address) || netplan.SetOf(to).Contains(netip.MustParseAddr("100.100.0.9")) {
+		t.Errorf("the gateway gets the answers for %v", to)
+	}
+}

@@ -18,7 +18,10 @@ type Return struct {
 	To []netip.Prefix
 }
 
-func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof) {
+func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof, given *netipx.IPSet) {
+	if len(p.Proved) > 0 {
+		p.Peopled = p.around(given)
+	}
 	proofs = slices.DeleteFunc(slices.Clone(proofs), func(proof Proof) bool { return !proof.Via.IsValid() || !slices.Contains(p.Proved, proof.Network()) })
 	for _, u := range n.Uplinks {
 		proved := slices.ContainsFunc(p.Proved, func(local Network) bool { return local.Link == u.Link })
@@ -38,12 +41,24 @@ func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof) {
 // unrouted returns the mesh's addresses for which the owner has chosen no way.
 func (p *Plan) unrouted(n Neighbourhood) []netip.Prefix {
 	var b netipx.IPSetBuilder
-	b.AddSet(SetOf(p.Ranges))
+	b.AddSet(SetOf(p.Peopled))
 	for _, local := range n.Networks {
-		if local.Attached() || len(p.Onward) > 0 && !IsDefault(local.Prefix) {
+		if local.Attached() || len(p.Onward) > 0 && slices.ContainsFunc(p.Ranges, local.Rivals) {
 			b.RemovePrefix(local.Prefix)
 		}
 	}
 	rest, _ := b.IPSet() // all are valid
 	return rest.Prefixes()
+}
+
+// around returns the blocks of Ranges that hold some addresses. They are wide, so that an enrolment seldom changes them.
+func (p *Plan) around(given *netipx.IPSet) []netip.Prefix {
+	const block = 16
+	var b netipx.IPSetBuilder
+	for _, some := range given.Prefixes() {
+		b.AddPrefix(netip.PrefixFrom(some.Addr(), min(some.Bits(), block)))
+	}
+	b.Intersect(SetOf(p.Ranges))
+	blocks, _ := b.IPSet() // all are valid
+	return blocks.Prefixes()
 }

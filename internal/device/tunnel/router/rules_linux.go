@@ -88,6 +88,9 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	for i, way := range plan.Returns {
 		l.add(func(r *netlink.Rule) { r.Src, r.Table = netipx.PrefixIPNet(netplan.Single(way.Own)), returnTable+i })
 	}
+	for i, way := range plan.Returns { // for its other addresses there
+		l.add(func(r *netlink.Rule) { r.IifName, r.Src, r.Table = "lo", netipx.PrefixIPNet(way.Hosts), returnTable+i })
+	}
 	for _, local := range plan.Proved {
 		l.add(func(r *netlink.Rule) { r.Src, r.Goto = netipx.PrefixIPNet(local.Prefix), last })
 	}
