@@ -78,3 +78,10 @@ func TestARejectedLeavingAsksForNoSuccessorsRemoval(t *testing.T) {
 		}
 	}
 }
+
+// This passes while its fault shows.
+func TestKnownIssueInFormat4OnlyItsSignersSeeThatALeaverKeptAReplacement(t *testing.T) {
+	if w := crossedLeaver(t, 4, replaced); len(signer.Survey(w.mesh).Waiting) > 0 {
+		t.Error("if the bug is gone, take it out of the known issues")
+	}
+}
