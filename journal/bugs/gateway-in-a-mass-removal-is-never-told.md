@@ -6,5 +6,6 @@
 - **Fix.** At each logged removal, a device notes which of its own peers were gateways.
 - **Wrong guess.** That the notice had outgrown a direct message.
 - **Second fix.** The note did not outlast a restart, and a list of over about 1,000 keys does outgrow a message. A hub whose roster has forgotten a caller's place now reads the log to see whether it was ever a gateway. A long notice goes in parts, 27 kB for each call.
+- **Third fix.** Another tester (a model) showed that a hub which had passed the removal by a checkpoint sent no notice. It had noted no order, and looked only in the newest entries. That reading of the log now also finds the entry.
 - **Cost.** One pass over the peers for each logged removal. One reading of the log after each start, if such a device calls.
 - **Tests.** `TestAGatewayIsToldThoughTheRosterHasForgottenItsPlace` and `TestALongNoticeArrivesInParts` in `internal/network/transport`, and those of `internal/core/replica/notice_test.go`.

@@ -9,6 +9,7 @@ import (
 )
 
 // Notice returns a message that proves a key's removal to that device itself, or nil if none is held.
+// It finds an old entry only once EverGateway has read it.
 func (r *Replica) Notice(key wire.Key) ([]byte, error) {
 	b := r.ledger.Against([]wire.Key{key})
 	decision, err := account.ReadDecision(r, key)
@@ -18,6 +19,9 @@ func (r *Replica) Notice(key wire.Key) ([]byte, error) {
 		b.Removals = append(b.Removals, decision.Certificate)
 	case len(decision.Orders) > 0:
 		b.Orders = decision.Orders
+	case r.pastGateways.removedAt[key] > 0: // it passed that entry by a checkpoint
+		record, _ := r.ledger.Record(r.pastGateways.removedAt[key])
+		r.addLogged(&b, r.ledger.OrderIn(record))
 	default:
 		for _, voted := range r.ledger.LoggedOrders(1) {
 			if slices.Contains(voted.Keys, key) {
@@ -38,6 +42,8 @@ const entriesPerRecall = 50
 type pastGateways struct {
 	read uint64
 	keys map[wire.Key]bool
+	// removedAt gives the entry that removed each, if one has.
+	removedAt map[wire.Key]uint64
 }
 
 // EverGateway is Roster.WasGateway for a device whose place the roster has forgotten. It goes by the entries that this
@@ -45,7 +51,7 @@ type pastGateways struct {
 func (r *Replica) EverGateway(key wire.Key) (was, sure bool) {
 	g := &r.pastGateways
 	if g.keys == nil {
-		g.keys = map[wire.Key]bool{}
+		g.keys, g.removedAt = map[wire.Key]bool{}, map[wire.Key]uint64{}
 	}
 	for end := min(g.read+entriesPerRecall, r.length()); g.read < end; g.read++ {
 		record, held := r.ledger.Record(g.read)
@@ -57,10 +63,15 @@ func (r *Replica) EverGateway(key wire.Key) (was, sure bool) {
 			g.note(c)
 		}
 	}
-	return g.keys[key], g.keys[key] || g.read >= r.length()
+	return g.keys[key], g.read >= r.length()
 }
 
 func (g *pastGateways) note(c roster.Change) {
+	for _, key := range c.Remove {
+		if g.keys[key] && g.removedAt[key] == 0 {
+			g.removedAt[key] = g.read
+		}
+	}
 	for _, key := range c.AddVouchers {
 		g.keys[key] = true
 	}

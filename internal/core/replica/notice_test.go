@@ -3,6 +3,7 @@ package replica_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 )
@@ -29,5 +30,24 @@ func TestTheLogShowsWhoWasEverAGateway(t *testing.T) {
 		if was, sure := hub.EverGateway(m.org.Key(name)); was != want || !sure {
 			t.Errorf("%s was a gateway: %v; sure: %v", name, was, sure)
 		}
+	}
+}
+
+func TestAHubThatPassedARemovalByCheckpointHasItsNotice(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	hub, removed := m.start(gateway(1)), m.start(gateway(2))
+	m.org.Append(m.org.Remove(gateway(2)))
+	m.org.Fill(300, 0)
+	m.link(hub, m.start(gateway(3)))
+	m.await("it has the whole log", time.Minute, func() bool { return hub.atHead() && !hub.Ledger().Wants() })
+	for sure := false; !sure; {
+		_, sure = hub.EverGateway(removed.key)
+	}
+	notice, err := hub.Notice(removed.key)
+	if notice == nil {
+		t.Fatal("no notice: ", err)
+	}
+	if _ = removed.hear(hub.key, notice); !removed.view.IsBarred(removed.key) {
+		t.Error("the gateway does not know of its removal")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 // notice returns what tells a removed gateway of its removal, or nil.
 func (d *Daemon) notice(gateway wire.Key) []byte {
+	d.everGateway(gateway)
 	body, _ := ask(d, func(r *replica.Replica, _ clock.Time) ([]byte, error) { return r.Notice(gateway) }) // another member will answer
 	if body == nil {
 		return nil
