@@ -201,9 +201,9 @@ func (k *Keeper) redoErrands() {
 	c := &k.courier
 	done := c.done
 	c.done = nil
-	for _, e := range done {
+	for _, e := range slices.Backward(done) { // after a restart, a petitioner's newer errand is among them
 		if _, enough := k.usable(e); enough {
-			c.done = append(c.done, e)
+			c.done = slices.Insert(c.done, 0, e)
 		} else if !slices.ContainsFunc(c.unfinished(), e.rivals) {
 			c.waiting = append(c.waiting, e)
 		}

@@ -229,19 +229,27 @@ func TestALaptopCarriesTheRequestsOfTwoSites(t *testing.T) {
 
 func TestAChangeOfVouchersRevivesNoRequestThatANewerHasReplaced(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 7, 2, long)
-	gateway, courier := w.gateway(1), w.laptop(2)
-	move(1, w.site(1)...)
-	w.Run(2 * time.Hour)
-	w.errandFor(t, gateway, courier)
-	today := gateway.keeper.Petition(gateway.now())
-	if err := courier.keeper.Procure(courier.now(), today); err != nil {
-		t.Fatal(err)
-	}
-	w.change(roster.Change{M: new(3)}, w.devices...)
-	w.Run(time.Minute)
-	if renewals := courier.keeper.Renewals(courier.now()); len(renewals) != 1 || !slices.Equal(renewals[0].Petition, today) {
-		t.Error("it does not bring back the grants for the newer request alone")
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, 7, 2, long)
+		gateway, courier := w.gateway(1), w.laptop(2)
+		move(1, w.site(1)...)
+		w.Run(2 * time.Hour)
+		w.errandFor(t, gateway, courier)
+		today := gateway.keeper.Petition(gateway.now())
+		if err := courier.keeper.Procure(courier.now(), today); err != nil {
+			t.Fatal(err)
+		}
+		move(1, courier)
+		courier.step()
+		w.change(roster.Change{M: new(3)}, w.devices...)
+		if restarts {
+			courier.restart()
+		}
+		move(0, courier)
+		w.Run(time.Minute)
+		if renewals := courier.keeper.Renewals(courier.now()); len(renewals) != 1 || !slices.Equal(renewals[0].Petition, today) {
+			t.Errorf("restarts is %v: it does not bring back the grants for the newer request alone", restarts)
+		}
 	}
 }
 
