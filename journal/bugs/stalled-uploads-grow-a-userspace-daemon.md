@@ -1,8 +1,10 @@
 # Stalled uploads grew a userspace daemon
 
+This is still open.
+
 - **Found by** an independent tester (a model) of stress.
 - **How it showed.** 100 stalled uploads took 120 to 390 MB, and a port allows 4,096 from one caller.
 - **Cause.** Every connection had buffers of 512 KiB, or more on a long path.
-- **Fix.** Past 64 connections with one address, the nth gets 64/n of that, and at least 16 KiB. So 4,096 may hold 175 MiB each way on a short path, where they could hold 2 GiB. Each also has 64 KiB for copying. With 600 stalled uploads a daemon peaked at 164 MB against 228, in one run of each.
-- **Cost.** Those later connections are slower on a long path. The first 64 can still grow to 12 MiB each there.
-- **Test.** `TestOneAddressesConnectionsShareTheirBuffers` in `internal/device/tunnel/usernet`.
+- **Failed attempt.** Past 64 connections with one address, the nth got fixed buffers of 64/n of that. With 600 stalled uploads a daemon peaked at 164 MB against 228, in one run of each. But a new tester found that 70 idle connections cut an upload from 170 to 16 Mbit/s at 100 ms, so it was undone.
+- **Next.** Ration by the bytes that a caller's connections hold, and not by their number.
+- **Test.** `TestKnownIssueOneCallersConnectionsMayHoldAGigabyte` in `internal/device/tunnel/usernet`.

@@ -14,34 +14,23 @@ import (
 type register struct {
 	mu    sync.Mutex
 	conns map[tcpip.Endpoint]context.CancelFunc
-	// with counts them by their other end.
-	with map[netip.Addr]int
 }
 
-// add also returns how many connections there now are with remote.
-func (r *register) add(e tcpip.Endpoint, remote netip.Addr) (evicted context.Context, count int) {
+func (r *register) add(e tcpip.Endpoint) (evicted context.Context) {
 	evicted, evict := context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.conns == nil {
-		r.conns, r.with = map[tcpip.Endpoint]context.CancelFunc{}, map[netip.Addr]int{}
+		r.conns = map[tcpip.Endpoint]context.CancelFunc{}
 	}
 	r.conns[e] = evict
-	r.with[remote]++
-	return evicted, r.with[remote]
+	return evicted
 }
 
-func (r *register) remove(e tcpip.Endpoint, remote netip.Addr) {
+func (r *register) remove(e tcpip.Endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.conns[e] == nil {
-		return
-	}
 	delete(r.conns, e)
-	r.with[remote]--
-	if r.with[remote] == 0 {
-		delete(r.with, remote)
-	}
 }
 
 func (r *register) holds(e tcpip.Endpoint) bool {

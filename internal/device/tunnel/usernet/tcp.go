@@ -25,8 +25,6 @@ const (
 	backlog    = 1024
 	leastShare = 128 << 10
 	bulkWrite  = 8 << 10
-	// Past ample connections with one address, each new one gets a smaller part of tcpBuffer.
-	ample = 64
 	// gVisor keeps each write as a segment, and does not count the 700 bytes that a segment costs. So a connection
 	// that writes little at a time gets a buffer for about this many of its writes.
 	maxWaitingWrites, smoothing = 512, 64
@@ -49,8 +47,6 @@ type conn struct {
 	id      flowID
 	// far is set if its handshake crossed a long path.
 	far bool
-	// ration bounds its send buffer.
-	ration int64
 }
 
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
@@ -64,14 +60,7 @@ func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	id := flowID{target(ends), netip.AddrPortFrom(netip.AddrFrom4(ends.RemoteAddress.As4()), ends.RemotePort)}
 	usual := new(atomic.Int64)
 	usual.Store(smoothing * tcpBuffer / maxWaitingWrites)
-	evicted, count := l.open.add(endpoint, id.remote.Addr())
-	ration := int64(maxWindow)
-	if count > ample && !l.link.stack.cfg.Terse {
-		ration = int64(max(tcpBuffer*ample/count, terseBuffer))
-		endpoint.SocketOptions().SetSendBufferSize(ration, false)
-		endpoint.SocketOptions().SetReceiveBufferSize(ration, true) // which gVisor then no longer tunes
-	}
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), usual, evicted, id, info.RTT >= longPath, ration}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), usual, l.open.add(endpoint), id, info.RTT >= longPath}
 }
 
 // Evicted ends with Stack.Evict, so that whoever copies from c can stop even while blocked on its other side.
@@ -81,7 +70,7 @@ func (c conn) Evicted() context.Context { return c.evicted }
 func (c conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.id.remote) }
 
 func (c conn) Close() error {
-	c.layer.open.remove(c.endpoint, c.id.remote.Addr())
+	c.layer.open.remove(c.endpoint)
 	return c.TCPConn.Close()
 }
 
@@ -127,13 +116,13 @@ func (c conn) Write(b []byte) (int, error) {
 	switch {
 	case c.layer.link.stack.cfg.Terse:
 	case usual*maxWaitingWrites < leastShare:
-		c.endpoint.SocketOptions().SetSendBufferSize(min(max(usual*maxWaitingWrites, tcp.MinBufferSize), c.ration), false)
+		c.endpoint.SocketOptions().SetSendBufferSize(max(usual*maxWaitingWrites, tcp.MinBufferSize), false)
 	case len(b) >= bulkWrite || c.endpoint.SocketOptions().GetSendBufferSize() < leastShare:
 		size := max(tcpBuffer/c.layer.writers.count(c.wrote), leastShare)
 		if p := c.layer.link.stack.repeater.pipeOf(c.id); 2*p.window > size {
 			size, pause = max(size, p.window), p.rtt/32
 		}
-		c.endpoint.SocketOptions().SetSendBufferSize(min(size, c.ration), false)
+		c.endpoint.SocketOptions().SetSendBufferSize(size, false)
 	}
 	var done atomic.Bool
 	var nudge func()
