@@ -162,7 +162,7 @@ func TestOneEntryWithTwoSetsOfSignatures(t *testing.T) {
 	c.each([]int{1, 2, 3, 4}, "clinic1-1", "approve", id)
 	c.each([]int{9, 8, 7, 6}, "clinic2-1", "approve", id)
 	c.admitted("clinic1-3")
-	head := c.Status("clinic1-1").Head
+	head := c.Status("clinic1-3").Head
 	c.Fault(scenario.Heal)
 	c.nobodyBlamed()
 	c.WaitStatus("the same entry", rig.AdminPatience, func(s api.Status) bool { return s.Head == head && s.Waiting == 0 }, "clinic2-1")
