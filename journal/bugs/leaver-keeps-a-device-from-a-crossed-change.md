@@ -7,3 +7,4 @@
 - **Cost.** The device works until a quorum has signed again. Before format 5, an overtaken removal shows only to its signers, until one of them approves. Each survey reads 64 entries.
 - **Not chosen.** The log could apply the removal to all that the person owns. But its signers sign only the keys, so one admin's choice of reason would then remove other devices.
 - **Test.** `TestALeaverLosesADeviceOfWhichNoSignersDeviceHadHeard`. `TestAQuorumCanLetALeaverKeepADevice` and `TestARejectedLeavingAsksForNoSuccessorsRemoval` hold its bounds.
+- **A regression.** Another tester (a model) found that it also listed a spare or a replacement that a quorum gave the person knowingly, after the removal was logged. It now leaves those out: `TestADeviceThatIsGivenAfterALeavingIsLoggedStays`.

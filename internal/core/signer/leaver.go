@@ -137,7 +137,7 @@ func (b *board) cleared(key wire.Key) bool {
 // overtakenRemnants returns those of the removals that will never be logged, since replacements have removed all their keys.
 func (b *board) overtakenRemnants(own []safety.Approval) (remnants []remnant) {
 	note := func(c *roster.Change) {
-		if keys := slices.DeleteFunc(removal.Outlived(b.Tip.Roster, c), b.cleared); len(keys) > 0 && safety.Repeats(b.Tip.Roster, c) {
+		if keys := slices.DeleteFunc(removal.Outlived(b.Tip.Roster, c), b.cleared); len(keys) > 0 && b.overtakenWhole(c) {
 			remnants = append(remnants, remnant{c, lists.Map(keys, b.Tip.Roster.Holder)})
 		}
 	}
@@ -150,6 +150,15 @@ func (b *board) overtakenRemnants(own []safety.Approval) (remnants []remnant) {
 		}
 	}
 	return remnants
+}
+
+// overtakenWhole reports whether the history in hand shows that replacements, and no removal, took a removal's keys.
+func (b *board) overtakenWhole(c *roster.Change) bool {
+	logs := func(saved savedChange) bool {
+		return saved.OnlyRemoves() && len(lists.Among(saved.Remove, c.Remove)) > 0
+	}
+	return safety.Repeats(b.Tip.Roster, c) && b.Ledger.Fate(c.ID(), c.Base, b.Tip.Hash) == chain.Absent &&
+		!slices.ContainsFunc(savedSince(b.Ledger, b.Tip, c.Base), logs)
 }
 
 // loggedRemnants returns those of the removals in the saved entries that every tool is given.
@@ -172,7 +181,8 @@ func (b *board) loggedRemnants() (remnants []remnant) {
 	}
 	for i, r := range remnants {
 		unaware := lists.Filter(gifts, func(gift roster.Change) bool { return gift.Base < positions[i] })
-		remnants[i].keys = b.keptDespite(*r.of, unaware, b.Tip.Roster)
+		aware := lists.Filter(gifts, func(gift roster.Change) bool { return gift.Base >= positions[i] })
+		remnants[i].keys = lists.Without(b.keptDespite(*r.of, unaware, b.Tip.Roster), b.keptDespite(*r.of, aware, b.Tip.Roster))
 	}
 	return remnants
 }

@@ -85,3 +85,25 @@ func TestKnownIssueInFormat4OnlyItsSignersSeeThatALeaverKeptAReplacement(t *test
 		t.Error("if the bug is gone, take it out of the known issues")
 	}
 }
+
+func TestADeviceThatIsGivenAfterALeavingIsLoggedStays(t *testing.T) {
+	handOn := func(w *world) roster.Change {
+		return roster.Change{Edit: []roster.MemberEdit{{Key: w.add("spare").Add[0].Key, Owner: new("ann")}}}
+	}
+	replace := func(w *world) roster.Change {
+		c := replaced(w)
+		c.Remove, c.Add[0].Owner = nil, "ann"
+		return c
+	}
+	for i, gift := range []func(*world) roster.Change{handOn, replace} {
+		w := newWorld(t, 5, 0)
+		w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Owner: new("ann")}}}, 1, 2, 3)
+		w.land(w.add("spare"), 1, 2, 3)
+		leaver, c := w.remove(laptop), gift(w)
+		leaver.Reason = removal.LeaverReason("ann", "")
+		w.land(leaver, 5, 1, 2)
+		if w.land(c, 1, 2, 3); len(w.begin(5, w.mesh).Survey().Waiting) > 0 {
+			t.Errorf("the removal of gift %d waits", i)
+		}
+	}
+}
