@@ -71,9 +71,6 @@ func TestSeeds(t *testing.T) {
 				if seed%4 == 1 && seed < Bounded && *format == 0 {
 					run(Landing + seed)
 				}
-				if seed%8 == 7 && seed < Bounded && *format == 0 {
-					run(NewLanding + seed)
-				}
 				if seed%8 == 3 && seed < Bounded && *format == 0 {
 					run(Lightly + seed)
 				}
@@ -111,6 +108,17 @@ func TestSeeds(t *testing.T) {
 	}
 	if seen["recoveries"] < seen["runs"]*3/4 {
 		t.Errorf("only %d of %d runs got as far as landing a new change", seen["recoveries"], seen["runs"])
+	}
+}
+
+func TestLandingInTheNewestFormat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
+	for seed := range uint64(250) {
+		if r := Run(NewLanding+seed, nil); r.Failure != nil {
+			t.Errorf("seed %d: %v", NewLanding+seed, r.Failure)
+		}
 	}
 }
 
