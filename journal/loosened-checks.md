@@ -15,6 +15,8 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 | 9b8d2676, a847e21d | Rules that the formats share are weakened only in the newest | Formats 3 and 4 are both released. `-weaken -format N` runs them, but CI does not, and neither did this review |
 | before 58bc3ff | The reach tests require neither `site-load` nor `hub-load` | Of their 160 seeds, 11 miss the first and one the second |
 | 69d9ca2e, since that release | A lost site may put 5,200 entries in its NAT, not 2,000 | It is the cost of finding a lone way by TCP in 30 s, which outranks the budget |
+| since that release, by a second reviewer | The kernel's test of an outage allows 780 router entries, not 460, and a site 1,400 looks a minute, not 210 | The same cost |
+| ea178a53, since that release, by a second reviewer | After a reboot with a sound battery, a timed rule may start 61 minutes late, not 2 s | An uncertain date must open nothing, and the time off is known only by the machine's own clock |
 | da19de4f, 02455aa3 | A silent hub may be tried 500 times a second, not 33 | Finding one way among 15,000 members in 30 s needs that rate. No test has a thin hub return under it |
 | 67391cdf | A rule that failed `hubs-stall` holds only above 15,000 members | No such scenario runs at that size |
 | a6989c39, 56396a16 | `relay-dies`, `new-address-and-443` and `hubs-die-at-peak` are out of CI | About one simulated run in 60 missed its 3 s. Not run again |
@@ -29,7 +31,7 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 |---|---|
 | 0fc66ce3 | Inside one entry, `in-order` excuses no rejected change |
 | 0edd8ba5 | The simulated thin hubs require `recovery` |
-| 0478925e | CI plays every independent story, and `backlog`, `crossed`, `reseat` and `sole-holder`. It still omits `auditors`, `one-fault` and `quick-heals`, the only checks of two promises |
+| 0478925e | CI plays every independent story, and `backlog`, `crossed`, `reseat`, `sole-holder`, `auditors`, `one-fault` and `quick-heals` |
 | 174c8773 | "Never reordered or rolled back", and the promises on exports, on sleep and old disks, and on one fault's bound |
 | 0a26b11d | About half of the old disks go unnoticed, and `TestSeeds` checks that share |
 | 6c84053f, 18d917e7 | The rejected change that lands late has a known issue and a test. A gateway that returns from a stand-in ends no lease |
