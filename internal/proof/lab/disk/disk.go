@@ -67,10 +67,22 @@ func (d *Disk) PowerLoss(halt func()) error {
 	if err != nil {
 		return fmt.Errorf("cutting the power of %s: %w", d.dir, err)
 	}
-	if err := d.Unmount(); err != nil {
-		return err
+	// Until the kernel has let go of the dead file system, mounting its image brings that one back.
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if err := d.Unmount(); err != nil {
+			return err
+		}
+		if err := d.mount(); err != nil || !d.dead() {
+			return err
+		}
 	}
-	return d.mount()
+	return fmt.Errorf("restoring the power of %s: %w", d.dir, syscall.EIO)
+}
+
+func (d *Disk) dead() bool {
+	probe := filepath.Join(d.dir, "probe")
+	defer os.Remove(probe)
+	return errors.Is(os.WriteFile(probe, nil, 0o600), syscall.EIO)
 }
 
 // Sync makes all that is on the disk durable.
