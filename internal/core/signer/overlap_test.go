@@ -121,31 +121,3 @@ func TestARejectedListStaysRejectedOnceAShorterRemovalIsWithdrawn(t *testing.T) 
 		}
 	}
 }
-
-// listAfterARise has five of the six that it now takes sign against two devices, in format 3. The clinic has missed the rise.
-func listAfterARise(t *testing.T) (w *world, clinic *chain.Ledger, id string) {
-	w = newWorldIn(t, 3, 9, 0)
-	clinic = w.mesh.Clone()
-	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
-	id = w.propose(1, w.mesh, roster.Change{Remove: []wire.Key{w.org.Key(texted), w.org.Key(mislaid)}})
-	w.approve(w.mesh, id, 2, 3, 4, 5)
-	if waiting := signer.Survey(w.mesh).Waiting; len(waiting) != 1 {
-		t.Fatalf("%d changes wait", len(waiting))
-	}
-	return w, clinic, id
-}
-
-func TestASiteThatMissedARiseObeysATextForOneDeviceOfAShortList(t *testing.T) {
-	w, clinic, _ := listAfterARise(t)
-	w.signAgainst(w.mesh, 6)
-	if barred, err := w.read(clinic, w.text(w.mesh)); !barred || len(clinic.Removals()) != 1 {
-		t.Fatalf("barred: %v (%v), with signatures against %d devices", barred, err, len(clinic.Removals()))
-	}
-}
-
-func TestRejectingAShortListInFormat3LeavesNoSignature(t *testing.T) {
-	w, _, id := listAfterARise(t)
-	if w.reject(id, 1, 2, 3, 4, 5); len(w.mesh.Removals())+len(signer.Survey(w.mesh).Waiting) > 0 {
-		t.Fatalf("still signed: %+v", w.mesh.Removals())
-	}
-}

@@ -319,7 +319,7 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 			turnedDown[h.public] = b.TurnedDown(h.id) && b.refused(h.named)
 		}
 	}
-	listed, waiting := map[wire.Key][]chain.Order{}, removedBy(items)
+	listed := map[wire.Key][]chain.Order{}
 	for _, o := range orders {
 		for i := 0; i < len(o.Keys) && len(o.Keys) > 1; i++ {
 			listed[o.Keys[i]] = append(listed[o.Keys[i]], o)
@@ -328,7 +328,7 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	for _, o := range orders {
 		voters := voted[chain.RemovalID(o.Keys)]
 		byVotes := lists.Every(o.Sigs, func(sig chain.Signature) bool { return slices.Contains(voters, sig.Admin) })
-		if byVotes || turnedDown[chain.RemovalID(o.Keys)] || repeatsAList(o, listed) && (o.Named() || waiting[o.Keys[0]]) || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
+		if byVotes || turnedDown[chain.RemovalID(o.Keys)] || repeatsAList(o, listed) || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
 			continue
 		}
 		bare = append(bare, o.Keys)
@@ -350,7 +350,7 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 // repeatsAList reports whether each signature on one key was made together with one on a list, given the lists that name each key.
 func repeatsAList(o chain.Order, listed map[wire.Key][]chain.Order) bool {
 	return len(o.Keys) == 1 && lists.Every(o.Sigs, func(s chain.Signature) bool {
-		together := func(other chain.Signature) bool { return other.Admin == s.Admin && other.Time == s.Time }
+		together := func(other chain.Signature) bool { return s.Named() && other.Admin == s.Admin && other.Time == s.Time }
 		return slices.ContainsFunc(chain.SignaturesIn(listed[o.Keys[0]]), together)
 	})
 }

@@ -149,7 +149,7 @@ func (s *Signer) signOrder(keys []wire.Key) error {
 	if err := s.signOrderAt(keys, at); err != nil {
 		return err
 	}
-	for _, key := range slices.Concat(s.suspendedTogether(s.Record.Orders[before:]), s.textedTogether(s.Record.Orders[before:])) {
+	for _, key := range s.suspendedTogether(s.Record.Orders[before:]) {
 		if err := s.signOrderAt([]wire.Key{key}, at); err != nil {
 			return err
 		}
@@ -166,23 +166,6 @@ func (s *Signer) suspendedTogether(orders []chain.Order) (keys []wire.Key) {
 		}
 	}
 	return lists.SortedSet(keys)[:min(len(keys), s.Head.Roster.Quarantine().Most)]
-}
-
-// textedList bounds the keys that textedTogether returns, since each costs two signatures.
-const textedList = 8
-
-// textedTogether is suspendedTogether before format 4, for a site that has missed a change of admins.
-// It leaves a list out of a text if any of its keys has too few signatures.
-func (s *Signer) textedTogether(orders []chain.Order) (keys []wire.Key) {
-	for _, o := range orders {
-		if len(o.Keys) > 1 && !o.Named() {
-			keys = append(keys, o.Keys...)
-		}
-	}
-	if until, _ := s.Ledger.LaxerUntil(); until == 0 || len(keys) > textedList {
-		return nil
-	}
-	return slices.DeleteFunc(keys, s.Ledger.Barred)
 }
 
 func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
