@@ -58,3 +58,17 @@ func TestInFormat4NoGatewayTakesAnotherClinicsUniqueAddresses(t *testing.T) {
 		t.Errorf("with no room for addresses of its own, it routes %v: %v", m.Routes, problems)
 	}
 }
+
+// This is expected to fail: it passes while the bug shows. Format 3 is released, and its entries must give the addresses that they always gave.
+func TestKnownInFormat3ARouteBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Format: 3, Devices: chaintest.Clinics(2, 3)})
+	holder, gateway, subnet := org.Key("clinic-1-gateway"), org.Key("clinic-2-gateway"), []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
+	r := org.Head.Roster
+	for _, edit := range []roster.MemberEdit{{Key: holder, AddRoutes: subnet}, {Key: holder, DropRoutes: subnet}, {Key: gateway, Join: []string{"clinic-1"}}, {Key: gateway, AddRoutes: subnet}} {
+		r, _ = r.Apply(roster.Change{Edit: []roster.MemberEdit{edit}})
+	}
+	m, _ := r.Member(gateway)
+	if alias, _ := r.Alias(m, subnet[0]); alias.Network != "clinic-1" {
+		t.Errorf("the bug is gone: it gets %v", alias)
+	}
+}

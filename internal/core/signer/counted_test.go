@@ -222,3 +222,13 @@ func TestInFormat4ARetirementWaitsUntilItUndoesNoRejection(t *testing.T) {
 		}
 	}
 }
+
+// This passes while its fault shows.
+func TestKnownIssueInFormat4ASuspensionReturnsWhenARejecterRetires(t *testing.T) {
+	w := newWorldIn(t, 4, 9, 0)
+	w.quarantine(texted)
+	w.reject(w.propose(1, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
+	if w.land(w.retiring(6), 2, 3, 4, 5, 7); len(w.mesh.Suspended()) == 0 {
+		t.Error("if the bug is gone, take it out of the known issues")
+	}
+}

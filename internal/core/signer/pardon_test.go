@@ -150,7 +150,10 @@ func TestAThawWaitsForAReseatIfItWouldRivalASavedEntry(t *testing.T) {
 	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
 	w.stalled = false
 	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
-	w.pardon(9, 1, 2, 3, 4, 5, 6) // one that was approved before the reseat has lapsed
+	if !w.mesh.Frozen() || slices.Contains(w.records[1].Pardons, w.mesh.PardonID(w.key(9).Public())) {
+		t.Fatal("the pardon from before the reseat has not lapsed")
+	}
+	w.pardon(9, 1, 2, 3, 4, 5, 6)
 	w.expectReseated(true)
 	w.expect("saved")
 }

@@ -115,7 +115,7 @@ func TestLandingInTheNewestFormat(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes many seconds of processor time")
 	}
-	for seed := range uint64(250) {
+	for seed := uint64(7); seed < 2000; seed += 8 {
 		if r := Run(NewLanding+seed, nil); r.Failure != nil {
 			t.Errorf("seed %d: %v", NewLanding+seed, r.Failure)
 		}
