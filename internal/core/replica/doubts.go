@@ -109,11 +109,11 @@ func (d doubts) awaited(n *chain.Node) (admins []wire.Key) {
 
 func (d doubts) heardEnough(n *chain.Node) bool { return len(d.awaited(n)) == 0 }
 
-// rememberedBy reports whether those of an entry's voters who have kept their records include one of every quorum.
+// rememberedBy reports whether in each round of a reseat, the voters who have kept their records include one of every quorum.
 func (d doubts) rememberedBy(n *chain.Node) bool {
 	a := n.Judges()
 	kept := lists.Filter(n.Votes, func(vote chain.Vote) bool { return !slices.Contains(d.forgot, vote.Admin) })
-	return len(a.Admins)-len(kept) < a.K
+	return len(a.Admins)-min(len(kept), a.ReseatK()-len(d.forgot)) < a.K
 }
 
 // endWith reports whether n extends all that may have been sealed.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,10 @@ func TestAReseatByRecoveredKeysProvesNothing(t *testing.T) {
 		if got := len(v.endorsing(func(chain.Vote) bool { return true })); got != want {
 			t.Errorf("with %d recovered keys, %d entries endorse the log", recovered, got)
 		}
+	}
+	confirmation := *l.Nodes()[slices.IndexFunc(l.Nodes(), func(n *chain.Node) bool { return n.Header.Confirms() })]
+	confirmation.Votes = lists.Map(o.Admins[2:], func(admin wire.Signer) chain.Vote { return chain.Vote{Admin: admin.Public()} })
+	if (doubts{forgot: lists.Map(o.Admins[:2], wire.Signer.Public)}).rememberedBy(&confirmation) {
+		t.Error("sound keys that only confirm make up for recovered keys that agreed")
 	}
 }

@@ -201,8 +201,11 @@ func TestOnlyAnEntryFromAfterARecoveryEndsIt(t *testing.T) {
 		if w.approve(w.mesh, old, 1); !w.begin(1, w.mesh).Record.Recovered() {
 			t.Errorf("in format %d, an entry that may have been sealed before has ended it", format)
 		}
-		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour}), 3); w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, the others' new entry has not ended it", format)
+		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour}), 3); !w.begin(1, w.mesh).Record.Recovered() {
+			t.Errorf("in format %d, the others' entry has ended it, though only a clock calls that new", format)
+		}
+		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 3 * time.Hour}), 1); w.begin(1, w.mesh).Record.Recovered() {
+			t.Errorf("in format %d, its own vote for a new entry has not ended it", format)
 		}
 	}
 }

@@ -238,7 +238,7 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.Seen, r.Head, r.HeadVotes = head.Header.Slot, head.Hash, head.Votes
 		r.Pledges = lists.Filter(r.Pledges, func(p Pledge) bool { return head.Roster.Unspent(p.Uses) })
 	}
-	r.endRecovery(head)
+	r.endRecovery(l)
 	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
 	r.Witnessed = lists.Filter(r.Witnessed, func(w chain.Record) bool { return len(w.Votes) > 0 && Above(w.Entry.Header.Slot, r.Seen) })
 	r.Doubted = lists.Filter(r.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, r.Seen) })

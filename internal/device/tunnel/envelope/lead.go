@@ -61,6 +61,8 @@ type Site struct {
 	Takeovers uint8 `cbor:"4,keyasint,omitempty"`
 	// Forwarded is true of a hub behind NAT.
 	Forwarded bool `cbor:"5,keyasint,omitempty"`
+	// OnlyPhones is true while it recognises no routed LAN, and so proves none.
+	OnlyPhones bool `cbor:"6,keyasint,omitempty"`
 }
 
 // A Phone says where the phone with a mesh address was last heard, and how the public key begins that it knows its gateway by.

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"crypto/ecdh"
+	"crypto/rand"
 	"net/netip"
 	"slices"
 	"testing"
@@ -514,8 +515,8 @@ func TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne(t *testing
 
 func TestAGatewayGetsThePhonesKeyThatOnlyItsStandbyHas(t *testing.T) {
 	w := newWorld(t)
-	restored := w.far.keys[0]
-	w.spare.keys = append(w.spare.keys, restored)
+	restored, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	w.spare.keys = append(w.spare.keys, restored, w.far.keys[0])
 	w.boot(w.first)
 	w.run(5 * time.Second)
 	has := func(key *ecdh.PrivateKey) bool {
@@ -523,6 +524,9 @@ func TestAGatewayGetsThePhonesKeyThatOnlyItsStandbyHas(t *testing.T) {
 	}
 	if !has(restored) || has(w.spare.keys[0]) {
 		t.Errorf("it has the phones' key: %v, and the standby's own: %v", has(restored), has(w.spare.keys[0]))
+	}
+	if has(w.far.keys[0]) {
+		t.Error("it has the key of another member, for which the standby once stood by")
 	}
 }
 
@@ -558,5 +562,33 @@ func TestANewConnectionIsMirroredAheadOfAPortScan(t *testing.T) {
 	w.spare.seat.tick()
 	if got := w.spare.seat.Report().Mirrored; got != 1 {
 		t.Errorf("it knows of %d connections", got)
+	}
+}
+
+func TestAStandbyThatIsAHubTakesNoLANFromItsGateway(t *testing.T) {
+	w := newWorld(t)
+	w.addLAN(shared)
+	w.spare.advertised, w.spare.second = true, false
+	w.boot(w.spare)
+	w.change(vouch(w.spare))
+	w.run(time.Minute)
+	w.leads(w.first, 1)
+	if w.first.seat.Report().Ready || w.spare.seat.Report().Ready {
+		t.Error("it is called ready")
+	}
+}
+
+func TestALeaderThatKnowsOnlyItsPhonesDisprovesNoPartner(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.addPhonesLAN()
+	w.spare.off, w.spare.elsewhere = scanner, true
+	w.powerCut()
+	w.first.cut, w.first.holds, w.first.unopposed = false, false, 0
+	w.boot(w.first)
+	w.run(time.Minute)
+	if !w.first.holds || w.first.seat.Astray() {
+		t.Error("the sound gateway carries nothing")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
@@ -240,7 +241,7 @@ func (s *Seat) tick() (seated bool) {
 	}
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
 	was := s.standing
-	partnerProves := s.said.claim(now.Boot).Leads && !was.carries() && (s.told.Ready || !s.arming.knowsOnlyPhones())
+	partnerProves := s.said.claim(now.Boot).Leads && !was.carries() && !s.told.Site.OnlyPhones
 	s.arming.check(m, found, partnerProves, woke, now.Boot)
 	lost := s.publishAstray() && !s.arming.knowsOnlyPhones()
 	if woke || found.holds || !s.ready(now.Boot) {
@@ -343,7 +344,7 @@ func (s *Seat) planTrial(leased bool, now time.Duration) {
 // hiddenAside reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
 func (s *Seat) hiddenAside() bool {
 	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
-	defers := s.standing.standby && s.told.Site.Forwarded
+	defers := s.standing.standby && (s.told.Site.Forwarded || s.outdone())
 	return s.forwarded() && !cutOff && !defers
 }
 
@@ -450,8 +451,8 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 	case query.Handover.WantsKeys && !s.standing.standby && s.canMove(now) && settled:
 		h.Keys = sealKeys(keys, s.members)
 	// The phones may know a key that only the standby has, from a backup or an earlier partner.
-	case query.Handover.WantsKeys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNotPartners):
-		h.Keys = sealKeys(keys[1:], s.members)
+	case query.Handover.WantsKeys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
+		h.Keys = sealKeys(lists.Filter(keys[1:], s.isNoMembers), s.members)
 	default:
 		h = s.mirror.next(s.cfg, query, now)
 	}
@@ -462,12 +463,15 @@ func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.H
 	return h
 }
 
-func (s *Seat) isNotPartners(key *ecdh.PrivateKey) bool {
-	return wire.TunnelKey(key.PublicKey().Bytes()) != s.partner.Tunnel
+// isNoMembers is false of the partner's key, and of that of a gateway that this standby has left.
+func (s *Seat) isNoMembers(key *ecdh.PrivateKey) bool {
+	_, member := s.cfg.View().Roster.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
+	return !member
 }
 
 func (s *Seat) site(room bool) (site envelope.Site) {
 	site.ReachesHub, site.LANs, site.Takeovers, site.Forwarded = s.reachesHub, s.lan.count(), s.takeovers, s.forwarded()
+	site.OnlyPhones = s.arming.knowsOnlyPhones()
 	if room {
 		site.Neighbours = s.arming.introductions()
 	}
