@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As r12/7: the restored voucher has lost a waiting revocation. The revoked helpdesk key first asks for a removal, which agents approve after 8 s with no current view.
+"""A restored voucher has lost a waiting revocation. The revoked helpdesk key first asks for a removal, which agents approve after 8 s with no current view.
 Their votes prove the voucher with no person signing, and then they admit the thief. Control: no removal is asked for."""
 import sys; sys.dont_write_bytecode = True
 from lib import *

@@ -3,7 +3,7 @@
 The record is marked, but the tool hides the mark from a voucher in format 4, even in the unsigned attendance. Control: the backup is from just after the switch."""
 import sys; sys.dont_write_bytecode = True
 from fork import *
-release["gw"] = os.environ.get("QMESH_724C1CF4", "/tmp/qmesh-releases/qmesh-724c1cf4"); found(); down("gw"); release.clear(); up("gw"); leased("gw")
+release["gw"] = os.environ["QMESH_724C1CF4"]; found(); down("gw"); release.clear(); up("gw"); leased("gw")
 enrol("desk", "thief", "laptop"); down("thief"); down("laptop")
 if not CONTROL: backup("gw"); n = status("gw")["position"]
 change("set", "format", "5"); level("gw", "desk")
