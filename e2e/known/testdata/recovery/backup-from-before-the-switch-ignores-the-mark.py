@@ -2,7 +2,7 @@
 """The log has switched to format 5, and then removed a thief. The backup of the gateway is from just before the switch. admin1 loses its record and recovers at a laptop.
 The record is marked, but the tool hides the mark from a voucher in format 4, even in the unsigned attendance. Control: the backup is from just after the switch."""
 import sys; sys.dont_write_bytecode = True
-from fork import *
+from lib import *
 release["gw"] = os.environ["QMESH_724C1CF4"]; found(); down("gw"); release.clear(); up("gw"); leased("gw")
 enrol("desk", "thief", "laptop"); down("thief"); down("laptop")
 if not CONTROL: backup("gw"); n = status("gw")["position"]
