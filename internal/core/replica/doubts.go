@@ -113,7 +113,7 @@ func (d doubts) heardEnough(n *chain.Node) bool { return len(d.awaited(n)) == 0 
 func (d doubts) rememberedBy(n *chain.Node) bool {
 	a := n.Judges()
 	kept := lists.Filter(n.Votes, func(vote chain.Vote) bool { return !slices.Contains(d.forgot, vote.Admin) })
-	return len(a.Admins)-min(len(kept), a.ReseatK()-len(d.forgot)) < a.K
+	return len(a.Admins)-min(len(kept), a.ReseatK()-len(lists.Filter(d.forgot, a.IsAdmin))) < a.K
 }
 
 // endWith reports whether n extends all that may have been sealed.
