@@ -423,6 +423,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 		{Notes: slices.Repeat([]policy.Opening{{Silent: math.MaxUint32}}, envelope.MaxHandedNotes)},
 	} {
 		h.Site.ReachesHub, h.Site.LANs, h.Site.Takeovers = true, math.MaxUint16, math.MaxUint8
+		h.Site.Forwarded, h.Site.OnlyPhones = true, true
 		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
 		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {
