@@ -4,5 +4,5 @@
 - **How it showed.** An unfinished removal left the list once 100 others followed it, and nothing said that the list was cut.
 - **Cause.** The page stopped reading the log there.
 - **Fix.** **Older** lists the next hundred, back to the first. The page says when it is still looking, or lacks part of the history.
-- **Cost.** The page does not mark which old removals are unfinished, since each count sets every voucher gathering.
+- **Cost.** None. [A later fix](console-does-not-mark-unfinished-removals.md) marks those that are unfinished.
 - **Test.** `TestThePageShowsThePresentOrSaysThatItDoesNot`.

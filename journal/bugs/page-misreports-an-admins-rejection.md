@@ -5,4 +5,4 @@
 - **Cause.** Any later signature counted as a new proposal. The card's approving button stood for going back, whatever its label. Every note on the log was a warning.
 - **Fix.** A rejection stands while a signature that it answered does. The button is "Do not send it". Notes that bear on nothing that waits are folded under the cards, for the IT lead. The card tells of the reason and the desk.
 - **Cost.** None.
-- **Test.** `queue_test.go` in `internal/people/desk/wallet`, and `TestNoButtonThatLooksLikeARetryDiscardsARejection` in `e2e/desks`. The two new sentences have no test.
+- **Test.** `queue_test.go` in `internal/people/desk/wallet`, and `TestNoButtonThatLooksLikeARetryDiscardsARejection` in `e2e/desks`. `TestThePageFindsAnOwnerAndSaysWhatARemovalLeavesOut` and `TestACardWarnsOfRemovingAnotherAdminsDesk` cover the two new sentences.

@@ -64,11 +64,13 @@ func (c *Service) Inquire(now time.Duration, barred wire.Key) Report {
 	q := c.inquiry(barred)
 	if q == nil {
 		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}, came: map[wire.Key]time.Duration{}}
-		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
 		for device, s := range c.verified.sigs[barred] {
 			q.signed[device], q.came[device] = s, now
 		}
 	}
+	// The one that has gone longest without a look makes room.
+	others := slices.DeleteFunc(c.inquiries, func(other *inquiry) bool { return other == q })
+	c.inquiries = slices.Concat(others[max(0, len(others)-maxInquiries+1):], []*inquiry{q})
 	if now >= q.until {
 		q.began = now
 		q.retry.Reset()

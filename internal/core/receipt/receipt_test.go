@@ -237,3 +237,14 @@ func TestALargeSiteLeavesItsReceiptsAtOnePace(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInquiryThatIsWatchedOutlastsManyOthers(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(2, 3), twoClinics[:2]...)
+	m.inquire(countingTakes)
+	for i := range 2 * maxInquiries {
+		m.inquireAbout(wire.Key(wire.Digest("other", i)), tick)
+		if m.inquire(tick).Counting {
+			t.Fatalf("it began again after %d others", i+1)
+		}
+	}
+}

@@ -1,15 +1,17 @@
 package console
 
 import (
+	"context"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/console/browser"
 )
 
-func open(t testing.TB, c *coop) (tab *browser.Tab, url string) {
+func open(t testing.TB, c Device) (tab *browser.Tab, url string) {
 	server := httptest.NewServer(Handler(c, token))
 	t.Cleanup(server.Close)
 	return browser.Open(t), server.URL
@@ -188,4 +190,36 @@ func TestALongNameLeavesRoomForTheOtherColumns(t *testing.T) {
 	if browser.Read(tab, chromedp.Evaluate[bool](`((card) => card.scrollWidth > card.clientWidth)(document.querySelector("#devices-view .card:has(table)"))`)) {
 		t.Error("the notes are out of view")
 	}
+}
+
+func TestARefreshKeepsTheFocusAndTheSidewaysScroll(t *testing.T) {
+	t.Parallel()
+	c := new(coop)
+	tab, url := open(t, c)
+	tab.Do(chromedp.EmulateViewport(420, 900))
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Devices")
+	tab.See("as the gateways told it")
+	const table, next = `document.querySelector("#devices-view .card")`, `document.querySelector("#devices-view button:enabled")`
+	browser.Read(tab, chromedp.Evaluate[int](next+`.focus(), `+table+`.scrollLeft = 50`))
+	c.quarantine.Store(true)
+	tab.See("quarantined")
+	if !browser.Read(tab, chromedp.Evaluate[bool](`document.activeElement === `+next+` && `+table+`.scrollLeft === 50`)) {
+		t.Error("the reader's place is lost")
+	}
+}
+
+type paused struct{ coop }
+
+func (*paused) Status(ctx context.Context) (api.Status, error) {
+	<-ctx.Done()
+	return api.Status{}, ctx.Err()
+}
+
+func TestAPausedDaemonIsNotTakenForAStoppedConsole(t *testing.T) {
+	t.Parallel()
+	tab, url := open(t, new(paused))
+	tab.Go(url + "/#token=" + token)
+	browser.Read(tab, chromedp.Evaluate[string](`AbortSignal.timeout = AbortSignal.timeout.bind(AbortSignal, 100), location.hash = "history"`))
+	tab.See("the daemon, or 'qmesh console', is not answering")
 }

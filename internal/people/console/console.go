@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
@@ -35,6 +36,13 @@ type Device interface {
 	Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error)
 	Receipts(ctx context.Context, device string) (api.Receipts, error)
 	Waiting(ctx context.Context) (signer.Situation, error)
+	Barred(ctx context.Context) ([]Barred, error)
+}
+
+// Barred is a device that is cut off ahead of the log. An earlier one may have had its name.
+type Barred struct {
+	Name string   `json:"name"`
+	Key  wire.Key `json:"key"`
 }
 
 // Assets returns the page's files, whose styles and elements other pages use too.
@@ -56,6 +64,7 @@ func Handler(d Device, token string) http.Handler {
 	}))
 	data.Handle("/data/seen", answer(func(r *http.Request) (api.Seen, error) { return d.Seen(r.Context()) }))
 	data.Handle("/data/waiting", answer(func(r *http.Request) (signer.Situation, error) { return d.Waiting(r.Context()) }))
+	data.Handle("/data/barred", answer(func(r *http.Request) ([]Barred, error) { return d.Barred(r.Context()) }))
 	data.Handle("/data/receipts", answer(func(r *http.Request) (api.Receipts, error) {
 		return d.Receipts(r.Context(), r.FormValue("device"))
 	}))

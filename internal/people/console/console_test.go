@@ -112,13 +112,15 @@ func (c *coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error
 }
 
 func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error) {
+	var key wire.Key
+	_ = key.UnmarshalText([]byte(device)) // a name leaves it zero
 	switch device {
 	case "phone-25000":
 		return api.Receipts{}, errors.New("its replacement has that name too")
 	case wire.Key(wire.Digest("removed", uint64(25_000))).String():
 		device = "phone-25000"
 	}
-	r := api.Receipts{Device: device, Counting: c.counting.Load(), Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
+	r := api.Receipts{Device: device, Key: key, Counting: c.counting.Load(), Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
 	all, err := c.Devices(ctx)
 	for _, d := range all {
 		if d.Networks[0] == r.Unheard[0] || d.Networks[0] == r.Unheard[1] {
@@ -129,6 +131,8 @@ func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error
 	}
 	return r, err
 }
+
+func (*coop) Barred(context.Context) ([]Barred, error) { return nil, nil }
 
 func (*coop) Waiting(context.Context) (signer.Situation, error) {
 	return signer.Situation{Waiting: []signer.Item{{

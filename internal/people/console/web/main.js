@@ -60,5 +60,6 @@ document.getElementById("search").addEventListener("input", () => {
 document.getElementById("removed").addEventListener("change", (event) => {
   show("removals-view"); // it is of another device
   location.hash = `removals/${encodeURIComponent(event.target.value.trim())}`;
+  refresh(); // at once, so that no answer about the other is shown
 });
 refresh();

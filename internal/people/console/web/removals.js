@@ -1,5 +1,6 @@
 // How far each recent removal has spread, by signed receipts.
-import { get } from "./data.js";
+import { countOf, follow, keep, unasked } from "./counts.js";
+import { get, getList } from "./data.js";
 import { bar, button, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
 import { historyPage } from "./lists.js";
 
@@ -39,13 +40,13 @@ const read = new Map();
 async function logged(status) {
   const found = [];
   let budget = pagesPerRefresh;
-  for (let from = status.position - (status.position % historyPage); from >= 0 && found.length <= most; from -= historyPage) {
+  for (let from = status.position - (status.position % historyPage); from >= 0 && found.length <= Math.max(most, unasked(status.members)); from -= historyPage) {
     const end = Math.min(from + historyPage - 1, status.position);
     if (read.get(from)?.end !== end) {
       if (budget-- === 0) return { found, unread: "Looking for removals in older entries…" };
       const entries = ((await get("log", { from })) ?? []).filter((e) => e.position <= end);
       // A replacement may have the name of the device that it replaced, so these go by their keys.
-      const removed = entries.toReversed().flatMap((e) => e.changes ?? []).flatMap((c) => c.removals ?? []).map((r) => [r.key, r.device]);
+      const removed = entries.toReversed().flatMap((e) => e.changes ?? []).flatMap((c) => c.removals ?? []).map((r) => ({ key: r.key, name: r.device }));
       read.set(from, { end, removed, whole: entries[0]?.position === from });
     }
     found.push(...read.get(from).removed);
@@ -54,19 +55,38 @@ async function logged(status) {
   return { found };
 }
 
-// Only one removal is followed at a time, because asking sets the vouchers gathering.
+const unfinished = (removal) => countOf(removal)?.missing > 0;
+
+function mark(removal) {
+  const c = countOf(removal);
+  const [state, tone] = !c ? ["not counted"]
+    : c.missing > 0 ? [`${number(c.signed)} of ${number(c.signed + c.missing)}, ${span((Date.now() - c.at) / 1000)} ago`, "bad"]
+    : ["complete", "good"];
+  return link(`#removals/${removal.key}`, pill(`${removal.name}: ${state}`, tone));
+}
+
+// open holds the unfinished removals, which no number of later ones takes off the page.
+let open = [];
+
 export async function removals(status, chosen) {
   const { found, unread } = await logged(status);
-  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...found])];
-  const device = chosen || recent[0]?.[0];
-  if (!device) return nothing(unread ?? "No device has been removed.");
+  const barred = status.barred?.length > 0, unlogged = barred ? await getList(status, "barred") : [];
+  const all = [...new Map([...unlogged, ...found, ...open].map((removal) => [removal.key, removal])).values()];
+  const device = chosen || all[0]?.key;
+  if (!device) return nothing(unread ?? (barred ? "Looking for removals…" : "No device has been removed."));
+  follow(all.slice(0, unasked(status.members)).filter((removal) => removal.key !== device));
+  const card = await get("receipts", { device }).then((receipts) => {
+    keep(receipts);
+    return progress(receipts);
+  }, (error) => nothing(error.message));
+  const rest = all.slice(0, most).filter((removal) => !unfinished(removal));
+  open = all.filter(unfinished);
   return [
-    await get("receipts", { device }).then(progress, (error) => nothing(error.message)),
-    recent.length > 1 && [
-      el("h2", "Recent removals"),
-      el("div.card.pills", recent.slice(0, most).map(([id, name]) => link(`#removals/${id}`, pill(name, [id, name].includes(device) ? "good" : "")))),
-      recent.length > most && el("p", button("Older", false, () => (most += removalsPage))),
-    ],
+    card,
+    open.length > 0 && [el("h2", "Unfinished removals"), el("div.card.pills", open.map(mark))],
+    rest.length > 0 && [el("h2", "Recent removals"), el("div.card.pills", rest.map(mark))],
+    rest.some((removal) => !countOf(removal)) && el("p.muted", "One that is not counted may be unfinished. Choose it to count it."),
+    all.length > most && el("p", button("Older", false, () => (most += removalsPage))),
     unread && el("p.muted", unread),
   ];
 }

@@ -81,6 +81,8 @@ func plain(line string) string {
 			how += " port " + part[4]
 		case part[3] == "tcp", part[3] == "udp":
 			how += ", on every port"
+		default:
+			how = "over IP protocol " + part[3]
 		}
 		return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how)
 	})

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -47,5 +48,24 @@ func TestACardWarnsOfAMoveByTwoChanges(t *testing.T) {
 	card := o.card(1, o.propose(0, o.ruling("south", roster.Rule{}, scanner)))
 	if !strings.Contains(strings.Join(card.Warnings, " "), "together with the other changes") {
 		t.Error(card.Warnings)
+	}
+}
+
+func TestACardWarnsOfRemovingAnotherAdminsDesk(t *testing.T) {
+	o := newOffice(t)
+	desk := o.org.Key("clinic-1-device-1")
+	o.org.Append(o.org.Change(roster.Change{Desks: []roster.Desk{{Admin: o.org.Admins[4].Public(), Device: desk}}}))
+	o.ledger = o.org.Ledger()
+	card := o.card(1, o.propose(0, roster.Change{Remove: []wire.Key{desk}}))
+	if !strings.Contains(strings.Join(card.Warnings, " "), "removes the desk of admin5") {
+		t.Error(card.Warnings)
+	}
+}
+
+func TestAReplacementsCardGivesTheNumberOfAdminsThatResults(t *testing.T) {
+	o := newOffice(t)
+	card := o.card(1, o.propose(0, roster.Change{DropAdmins: []wire.Key{o.org.Key("admin5")}, AddAdmins: []roster.Admin{o.org.Admin("admin6")}}))
+	if card.Lines[len(card.Lines)-1] != "there are then 5 admins" {
+		t.Error(card.Lines)
 	}
 }
