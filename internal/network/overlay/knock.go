@@ -12,13 +12,16 @@ import (
 
 // Any one device of a large site may have a way to a silent hub that passes only TCP, so each follows an unanswered look with a Knock.
 // But a hub that is only stalled or overloaded would accept them all, and be buried in handshakes. So the borders, which dial
-// anyway, tell their LAN which hubs are closed to them: those that take no connection. The others knock only there.
+// anyway, tell their LAN which hubs are closed to them: those that take no connection, or have long taken them in vain.
+// The others knock only there.
 
-// A door is what is known of a hub's TCP ports.
+// A door is what has been learnt of a hub's TCP ports since it was last heard.
 type door struct {
 	// The last dial is judged at judgeAt, by when the hub last took a connection.
 	judgeAt, acceptedAt time.Duration
 	closed              bool
+	// muteSince is when it took the first of the connections that it has taken in a row.
+	muteSince time.Duration
 	// knockAt is when a knock follows the last look, or pace.Never.
 	knockAt time.Duration
 }
@@ -37,6 +40,9 @@ func (n *Node) Accepted(now time.Duration, hub wire.Key, mayBeHub bool) {
 	switch p := n.byKey[hub]; {
 	case p == nil:
 	case mayBeHub:
+		if now-p.door.acceptedAt > timing.Mute {
+			p.door.muteSince = now
+		}
 		p.door.acceptedAt = now
 	default:
 		p.door.acceptedAt = longAgo
@@ -60,8 +66,8 @@ func (n *Node) knocks() bool {
 // mindDoors works out which hubs are closed, passes on any change, and makes the knocks that are due.
 func (n *Node) mindDoors() {
 	for _, p := range n.targets {
-		if n.due(p.door.judgeAt) { // no port is dialled again while its handshake waits
-			p.door.judgeAt, p.door.closed = pace.Never, n.now-p.door.acceptedAt > timing.Claim+lateAfter*n.timeout(p)
+		if n.due(p.door.judgeAt) {
+			p.door.judgeAt, p.door.closed = pace.Never, !n.mayBeStalled(p)
 		}
 	}
 	if set := n.setOf(lists.Filter(n.targets, n.findClosed())); !bytes.Equal(set, n.closedHubs) {
@@ -75,6 +81,13 @@ func (n *Node) mindDoors() {
 			n.knock(p)
 		}
 	}
+}
+
+// mayBeStalled reports whether a hub takes connections, and has not been mute for so long that a middlebox may be taking them.
+func (n *Node) mayBeStalled(hub *peer) bool {
+	d := hub.door
+	takes := n.now-d.acceptedAt <= timing.Claim+lateAfter*n.timeout(hub) // no port is dialled again while its handshake waits
+	return takes && n.now-d.muteSince <= timing.Mute
 }
 
 // findClosed goes by a border's own dials. Any other device goes by most of its neighbours, as it does for silent hubs.
