@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/network/netmon"
 )
 
@@ -21,8 +23,8 @@ const (
 	// A port is given up after redialFor, in case the fault is a router's stale entry for it.
 	// Each has up to redialSpread more, so that the router never holds all the old entries beside all the new.
 	redialFor, redialSpread = 2 * time.Minute, 10 * time.Minute
-	// proxyPatience is for each of a proxy's addresses.
-	proxyPatience = 4 * time.Second
+	// addressHeadStart is the most that one of a proxy's addresses has on the next.
+	addressHeadStart = 250 * time.Millisecond
 )
 
 var errRerouted = errors.New("the host's way out changed")
@@ -119,21 +121,50 @@ func (d *dialler) end(address string, cancel *context.CancelCauseFunc, port dial
 }
 
 // dialHost looks up a proxy's name itself, since the guards may stop the system's resolver.
-func dialHost(ctx context.Context, port int, address string) (conn net.Conn, err error) {
+func dialHost(ctx context.Context, port int, address string) (net.Conn, error) {
 	if _, err := netip.ParseAddrPort(address); err == nil {
 		return dialFrom(ctx, port, address)
 	}
 	host, service, _ := net.SplitHostPort(address) // with no host, the look-up fails
 	addrs, err := netmon.LookupIP(ctx, "ip", host)
-	for _, addr := range addrs {
-		try, cancel := context.WithTimeout(ctx, proxyPatience)
-		conn, err = dialFrom(try, port, net.JoinHostPort(addr.Unmap().String(), service))
-		cancel()
-		if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	addresses := lists.Map(addrs, func(a netip.Addr) string { return net.JoinHostPort(a.Unmap().String(), service) })
+	return dialAny(ctx, addresses, func(ctx context.Context, address string) (net.Conn, error) { return dialFrom(ctx, port, address) })
+}
+
+// dialAny returns one connection as soon as it has any. Each address has a head start on the next, as in RFC 8305,
+// and all are dialled in the first half of the time. There must be at least one.
+func dialAny(ctx context.Context, addresses []string, dial dialFunc) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	headStart := addressHeadStart
+	if deadline, ok := ctx.Deadline(); ok {
+		headStart = min(headStart, time.Until(deadline)/time.Duration(2*len(addresses)))
+	}
+	conns, errs := make([]net.Conn, len(addresses)), make([]error, len(addresses))
+	var dialling sync.WaitGroup
+	for i, address := range addresses {
+		dialling.Go(func() {
+			conns[i], errs[i] = dial(ctx, address)
+			if errs[i] == nil {
+				cancel()
+			}
+		})
+		if i < len(addresses)-1 && wait.For(ctx, headStart) != nil {
 			break
 		}
 	}
-	return conn, err
+	dialling.Wait()
+	conns = lists.Filter(conns, func(c net.Conn) bool { return c != nil })
+	if len(conns) == 0 {
+		return nil, errs[0]
+	}
+	for _, spare := range conns[1:] {
+		spare.Close()
+	}
+	return conns[0], nil
 }
 
 // dialFrom takes any port if another program has that one.

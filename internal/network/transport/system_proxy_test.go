@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +39,55 @@ func TestALaptopDialsDirectlyOnlyIfItsProxyIsOutOfReach(t *testing.T) {
 			if (err == nil) != want {
 				t.Errorf("with a proxy that %s: %v", proxy, err)
 			}
+		}
+	})
+}
+
+func TestSilentAddressesOfAProxyDoNotHideALiveOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		for _, within := range []time.Duration{timing.Dial, timing.Knock} {
+			for silent := range 30 {
+				ctx, cancel := context.WithTimeout(t.Context(), within)
+				_, err := dialAny(ctx, append(slices.Repeat([]string{"silent"}, silent), "live"), func(ctx context.Context, address string) (net.Conn, error) {
+					if address == "silent" {
+						<-ctx.Done()
+					}
+					if err := wait.For(ctx, within/4); err != nil {
+						return nil, err
+					}
+					near, far := net.Pipe()
+					return near, far.Close()
+				})
+				cancel()
+				if err != nil {
+					t.Errorf("behind %d silent addresses, within %v: %v", silent, within, err)
+				}
+			}
+		}
+	})
+}
+
+func TestOnlyOneConnectionToAProxyIsKept(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		slow, _ := net.Pipe()
+		quick, quickFar := net.Pipe()
+		conn, err := dialAny(t.Context(), []string{"slow", "refusing", "quick"}, func(ctx context.Context, address string) (net.Conn, error) {
+			switch address {
+			case "slow":
+				<-ctx.Done()
+				return slow, nil
+			case "quick":
+				return quick, nil
+			}
+			return nil, io.EOF
+		})
+		if conn != slow {
+			t.Errorf("it did not return the first address's connection: %v", err)
+		}
+		if _, err := quickFar.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Errorf("the other connection: %v", err)
 		}
 	})
 }
