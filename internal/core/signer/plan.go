@@ -19,6 +19,9 @@ type Options struct {
 	Unattended bool
 	// MayBeOld means that the record is a copy that has not caught up. It signs orders and withdrawals, and no new vote.
 	MayBeOld bool
+	// Unvouched means that the vouchers may be waiting after a restore. They take new votes for the admins' word that
+	// nothing was lost, which no delegate may have agents give. So a record that serves one signs orders, and no new vote.
+	Unvouched bool
 }
 
 // A Result is what one round of signing did.
@@ -46,7 +49,8 @@ func (s *Session) Sign(o Options) (Result, error) {
 	if !errors.As(err, new(safety.KeyError)) {
 		err = cmp.Or(s.signApprovals(), err)
 	}
-	for more := true; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
+	abstains := o.Unvouched && s.Record.ServesADelegate()
+	for more := !abstains; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
 		r.Held = cmp.Or(r.Held, err)
 		more, err = s.step(o, &r)
 	}

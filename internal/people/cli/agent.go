@@ -127,7 +127,8 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 		d.requests, troubles = nil, []error{errPaused}
 	}
 	d.requests, err = g.answerable(ctx, d.requests)
-	troubles = append(troubles, err)
+	vouched, why := g.vouched(ctx)
+	troubles = append(troubles, err, why)
 	if err := g.load(ctx); err != nil {
 		return append(troubles, err)
 	}
@@ -135,6 +136,7 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 	if !early {
 		options = g.pace.Options(g.ledger.Head().Header.Position)
 	}
+	options.Unvouched = !vouched
 	result, _, err := g.signCaughtUp(ctx, d, options)
 	if err != nil {
 		return append(troubles, err)

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/signer"
 )
 
 // A request travels faster than the admins' changes, so a device that has just started or been cut off may hear it
@@ -29,6 +30,8 @@ type currency struct {
 	levelled, retryAt time.Time
 	// stale says why the last fetch failed.
 	stale error
+	// unanswered is when a quorum of the vouchers last failed to answer.
+	unanswered time.Time
 }
 
 // answerable returns the requests that the agent's view is current enough to judge, and why it holds any others back.
@@ -62,6 +65,31 @@ func (g *agent) answerable(ctx context.Context, open []delegation.Request) ([]de
 		return ready, nil
 	}
 	return ready, c.stale
+}
+
+var errUnvouched = errors.New("too few vouchers answer, so a delegate's change is not logged yet")
+
+// vouched reports whether a quorum of the vouchers is known to answer. It asks only once a delegate's
+// change awaits this agent's vote, so that no removal's order waits for that.
+func (g *agent) vouched(ctx context.Context) (bool, error) {
+	c := &g.currency
+	recent := func(t time.Time) bool { return time.Since(t).Abs() < levelFor }
+	if recent(c.levelled) {
+		return true, nil
+	}
+	record, err := g.key.Record(g.log)
+	if err != nil || !record.ServesADelegate() {
+		return false, recordAdvice(err, g.keyFile)
+	}
+	if recent(c.unanswered) {
+		return false, errUnvouched
+	}
+	quorum := g.ledger.Roster().Authority().Q()
+	if askEach(ctx, signer.Choosers(g.ledger), quorum, g.svc.Answering) < quorum {
+		c.unanswered = time.Now().Round(0)
+		return false, errUnvouched
+	}
+	return true, nil
 }
 
 // level has the device fetch what a quorum of the other vouchers hold, or if there is no other, what its neighbours do.

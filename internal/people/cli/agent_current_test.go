@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
@@ -59,6 +60,16 @@ func (d *returningDevice) Level(_ context.Context, keys []wire.Key) (_ []wire.Ke
 	return keys, err
 }
 
+// agent returns an admin's, which has known of the request for a while.
+func (d *returningDevice) agent(t *testing.T, admin string) *agent {
+	keyFile := filepath.Join(t.TempDir(), admin)
+	needed(t, adminkey.Write(keyFile, admin, chaintest.Key(1, admin)))
+	s, err := newApp(Env{Stdout: io.Discard, Stderr: io.Discard}).sit(t.Context(), d, keyFile)
+	needed(t, err)
+	heard := map[wire.Hash]time.Time{d.request.Tally.Change: time.Now().Add(-2 * settleFor)}
+	return &agent{sitting: s, delegates: true, currency: currency{heard: heard}}
+}
+
 func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
 	org.Append(org.Change(chaintest.Delegate(9, time.Now().Add(time.Hour))))
@@ -78,15 +89,30 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 		"hears only a restored voucher": {unproven: true},
 	} {
 		d.Ledger, d.request = org.Ledger(), delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}
-		admin := chaintest.AdminName(1)
-		keyFile := filepath.Join(t.TempDir(), admin)
-		needed(t, adminkey.Write(keyFile, admin, chaintest.Key(1, admin)))
-		s, err := newApp(Env{Stdout: io.Discard, Stderr: io.Discard}).sit(t.Context(), d, keyFile)
-		needed(t, err)
-		heard := map[wire.Hash]time.Time{hire.ID(): time.Now().Add(-2 * settleFor)}
-		troubles := (&agent{sitting: s, delegates: true, currency: currency{heard: heard}}).round(t.Context(), true)
+		troubles := d.agent(t, chaintest.AdminName(1)).round(t.Context(), true)
 		if d.approved != (name == "missed nothing" || d.status.Links != nil) {
 			t.Errorf("an agent that %s approved: %v, and said %v", name, d.approved, troubles)
 		}
+	}
+}
+
+func TestAgentsCastNoVoteForADelegateWhileTheVoucherIsUnproven(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: append(chaintest.Clinics(1, 3),
+		chaintest.Device{Name: "stolen", Networks: []string{"clinic-1"}, Tags: []string{"staff"}})})
+	org.Append(org.Change(chaintest.Delegate(9, time.Now().Add(time.Hour))))
+	theft := roster.Change{Base: 1, Remove: []wire.Key{org.Key("stolen")}, Secret: &secret.Envelope{Commitment: secret.Secret{1}.Commitment()}}
+	theft = chaintest.Warrant(org.Head.Roster, theft, 0, time.Now())
+	d := &returningDevice{unproven: true, slow: true, request: delegation.Request{Change: &theft, Tally: chain.Tally{Change: theft.ID()}}}
+	d.Ledger = org.Ledger()
+	g := d.agent(t, chaintest.AdminName(0))
+	voted := func() bool { return len(d.Nodes()) > 0 || d.Head().Hash != org.Head.Hash }
+	for range 2 {
+		if troubles := g.round(t.Context(), true); !d.Barred(org.Key("stolen")) || voted() {
+			t.Fatalf("barred is %t, voted is %t, and it said %v", d.Barred(org.Key("stolen")), voted(), troubles)
+		}
+	}
+	d.unproven, g.currency.unanswered = false, time.Now().Add(-levelFor)
+	if troubles := g.round(t.Context(), true); !voted() {
+		t.Errorf("it does not vote once the voucher answers, and said %v", troubles)
 	}
 }

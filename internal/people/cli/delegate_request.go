@@ -150,7 +150,7 @@ func (s *sitting) whyNotLogged(r delegation.Request, open bool) error {
 	case !open:
 		return withNext(errors.New("this device has lost the request"), "see 'qmesh log', and run this again if it is not there")
 	case len(r.Tally.Approvals) >= k:
-		return withNext(errors.New("the agents have approved it, and it waits behind the changes in 'qmesh pending'"), "%s", next)
+		return withNext(errors.New("the agents have approved it, and it waits for the vouchers, or behind the changes in 'qmesh pending'"), "%s", next)
 	}
 	var silent []string
 	for _, admin := range s.ledger.Roster().Authority().Admins {

@@ -174,6 +174,12 @@ func (s *Signer) adopt(c *roster.Change, t chain.Tally) {
 	s.read(s.Ledger)
 }
 
+// ServesADelegate reports whether the record has adopted a change that is not logged yet. A reseat that the owner has approved comes first.
+func (r *Record) ServesADelegate() bool {
+	return slices.ContainsFunc(r.Approved, func(a Approval) bool { return a.Change.Warrant != nil }) &&
+		!slices.ContainsFunc(r.Approved, func(a Approval) bool { return a.Reseat })
+}
+
 // adopted returns the approvals that have decided the delegates' changes which the admin has adopted.
 func (s *Signer) adopted() []chain.Tally {
 	return lists.Filter(s.Record.Tallies, func(t chain.Tally) bool {
