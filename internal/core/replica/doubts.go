@@ -44,7 +44,8 @@ func (v *vouching) doubts(isNew func(chain.Vote) bool) doubts {
 			_, attended := v.endorsement.attended[vote.Admin]
 			return d.heard[vote.Admin] && !attended
 		})
-		if never[n.Header.Parent] || len(voters[n.Hash])+len(others)+absent < n.Needs() {
+		passed := n.Roster == nil
+		if passed || never[n.Header.Parent] || len(voters[n.Hash])+len(others)+absent < n.Needs() {
 			never[n.Hash] = true
 		} else {
 			d.held = append(d.held, n)

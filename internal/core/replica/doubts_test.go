@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
@@ -38,5 +39,22 @@ func TestAReseatByRecoveredKeysProvesNothing(t *testing.T) {
 	confirmation.Votes = lists.Map(o.Admins[2:], func(admin wire.Signer) chain.Vote { return chain.Vote{Admin: admin.Public()} })
 	if (doubts{forgot: lists.Map(o.Admins[:2], wire.Signer.Public)}).rememberedBy(&confirmation) {
 		t.Error("sound keys that only confirm make up for recovered keys that agreed")
+	}
+}
+
+func TestAnEntryThatTheLogHasPassedIsNotInDoubt(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Admins: 3, Devices: chaintest.Clinics(1, 2), Cheap: true})
+	l := o.Ledger()
+	passed := chaintest.Child(o.Head, o.Change(roster.Change{Suffix: "typo.internal"}))
+	accepted := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{o.Change(roster.Change{Lease: time.Hour})}})
+	record := o.Vote(accepted.Entry, o.Admins[1:]...)
+	record.Seal = o.Certify(chain.Commit, accepted)
+	for _, r := range []chain.Record{o.Vote(passed.Entry, o.Admins[0]), record} {
+		if _, err := l.Add(chain.Bundle{Records: []chain.Record{r}}); err != nil || l.Node(passed.Hash) == nil {
+			t.Fatalf("the passed entry is not held: %v", err)
+		}
+	}
+	if v := (vouching{r: &Replica{ledger: l}}); len(v.doubts(noVote).held) > 0 {
+		t.Error("a rival of an accepted entry may have been sealed")
 	}
 }
