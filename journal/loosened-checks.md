@@ -31,7 +31,7 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 |---|---|
 | 0fc66ce3 | Inside one entry, `in-order` excuses no rejected change |
 | 0edd8ba5 | The simulated thin hubs require `recovery` |
-| 0478925e | CI plays every independent story, and `backlog`, `crossed`, `reseat`, `sole-holder`, `one-fault` and `quick-heals`. It still omits `auditors`, which fails |
+| 0478925e | CI plays every independent story, and `auditors`, `backlog`, `crossed`, `reseat`, `sole-holder`, `one-fault` and `quick-heals` |
 | 174c8773 | "Never reordered or rolled back", and the promises on exports, on sleep and old disks, and on one fault's bound |
 | 0a26b11d | About half of the old disks go unnoticed, and `TestSeeds` checks that share |
 | 6c84053f, 18d917e7 | The rejected change that lands late has a known issue and a test. A gateway that returns from a stand-in ends no lease |

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -14,7 +15,16 @@ type levelling struct {
 	// level means that it held nothing more than this device when it answered at levelAt.
 	level   bool
 	levelAt time.Duration
+	// missed counts the questions in a row after which it has not been level. linked is as of the last.
+	missed int
+	linked bool
 }
+
+// A member lags once it has missed lagQuestions, and until nobody has asked it for lagMemory.
+const (
+	lagQuestions = 3
+	lagMemory    = 10 * time.Second
+)
 
 // Level fetches what each of some members holds, with or without a link. It returns those that have shown,
 // at since or later, that they hold nothing more than this device. Poll it, with since the time of the first call.
@@ -22,6 +32,20 @@ func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) []
 	r.begin(now)
 	defer r.finish()
 	return r.level(keys, since)
+}
+
+// Lagging returns those of some members that Level has just waited for in vain, and that have not linked since.
+// It asks them once more, so that one which is back soon stops lagging.
+func (r *Replica) Lagging(now clock.Time, keys []wire.Key) []wire.Key {
+	r.begin(now)
+	defer r.finish()
+	lagging := lists.Filter(keys, func(key wire.Key) bool {
+		g := r.levelled[key]
+		back := !g.linked && r.link(key) != nil
+		return g.missed >= lagQuestions && r.now.Boot < g.askAt+lagMemory && !back
+	})
+	r.level(lagging, r.now.Boot)
+	return lagging
 }
 
 func (r *Replica) level(keys []wire.Key, since time.Duration) (level []wire.Key) {
@@ -33,7 +57,10 @@ func (r *Replica) level(keys []wire.Key, since time.Duration) (level []wire.Key)
 		case g.level && g.levelAt >= since:
 			level = append(level, key)
 		case r.known(key) && r.now.Boot >= g.askAt:
-			g.askAt = r.now.Boot + turn/2
+			if r.now.Boot >= g.askAt+lagMemory {
+				g.missed = 0
+			}
+			g.askAt, g.missed, g.linked = r.now.Boot+turn/2, g.missed+1, r.link(key) != nil
 			r.levelled[key] = g
 			r.sendDirect(key, r.pullMessage(nil, directBudget))
 		}
@@ -58,7 +85,7 @@ func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 	covered := len(theirs.Items) < directItems && !exceeds(theirs.Items, r.holdings().items)
 	same := among(theirs.Items, r.holdings().wholeItem()) && !among(theirs.Items, unbriefedItem)
 	if covered || same {
-		g.level, g.levelAt = true, r.now.Boot
+		g.level, g.levelAt, g.missed = true, r.now.Boot, 0
 		r.levelled[from] = g
 		r.v.soon()
 	}

@@ -56,3 +56,45 @@ func TestMembersThatHoldTheSameLongQueueAreLevel(t *testing.T) {
 	m.link(here, there)
 	m.await("it is level", 10*time.Second, level)
 }
+
+func TestAMemberLagsFromAMissedRollCallUntilItIsBack(t *testing.T) {
+	m := newMesh(t, 2, 1)
+	here, there := m.start(gateway(1)), m.start(gateway(2))
+	keys := []wire.Key{there.key}
+	lags := func() bool {
+		defer here.drain()
+		return len(here.Lagging(here.time(), keys)) == 1
+	}
+	back := func() bool { return !lags() }
+	miss := func() {
+		t.Helper()
+		m.tamper = func(_, _ *device, _ []byte) []byte { return nil }
+		m.run(time.Second, nil)
+		since := here.time().Boot
+		for range 3 {
+			here.Level(here.time(), keys, since)
+			here.drain()
+			m.run(500*time.Millisecond, nil)
+		}
+		for range 20 {
+			if m.run(time.Second, nil); !lags() {
+				t.Fatal("it is silent, and does not lag")
+			}
+		}
+		m.tamper = nil
+	}
+	if lags() {
+		t.Fatal("it lags before it is asked")
+	}
+	miss()
+	m.run(time.Second, nil)
+	m.await("its answer is heard", 2*time.Second, back)
+	miss()
+	if m.run(11*time.Second, nil); lags() {
+		t.Fatal("an old roll call counts")
+	}
+	miss()
+	if m.link(here, there); lags() {
+		t.Fatal("it has linked, and lags")
+	}
+}

@@ -179,6 +179,11 @@ func (c *Client) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	return call[[]wire.Key](ctx, c, "level", keys)
 }
 
+// Lagging implements Service.
+func (c *Client) Lagging(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "lagging", keys)
+}
+
 // Endpoints implements Service.
 func (c *Client) Endpoints(ctx context.Context, device string) (Endpoints, error) {
 	return call[Endpoints](ctx, c, "endpoints", device)

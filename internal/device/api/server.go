@@ -55,6 +55,7 @@ func Handler(s Service) http.Handler {
 		"answering": answer(s.Answering),
 		"readers":   answer(readers),
 		"level":     answer(s.Level),
+		"lagging":   answer(s.Lagging),
 		"endpoints": answer(s.Endpoints),
 		"failover":  answer(s.Failover),
 		"introduce": answer(s.Introduce),

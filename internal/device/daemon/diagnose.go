@@ -63,6 +63,14 @@ func (d *Daemon) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	return d.callRoll(ctx, keys, (*replica.Replica).Level)
 }
 
+// Lagging implements api.Service.
+func (d *Daemon) Lagging(_ context.Context, keys []wire.Key) ([]wire.Key, error) {
+	if d.mesh == nil {
+		return nil, api.ErrNotRunning
+	}
+	return ask(d, func(r *replica.Replica, now clock.Time) ([]wire.Key, error) { return r.Lagging(now, keys), nil })
+}
+
 // A rollCall returns those of keys that have answered since some time, and asks the others.
 type rollCall func(r *replica.Replica, now clock.Time, keys []wire.Key, since time.Duration) []wire.Key
 

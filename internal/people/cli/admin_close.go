@@ -152,14 +152,23 @@ func (s *sitting) everySiteIsLevel(ctx context.Context, patient bool) bool {
 	case !s.connected():
 		return false
 	case patient && s.adminsHaveServedALease(ctx):
-		others = nil
+		others = lists.Without(s.ledger.Roster().Authority().Vouchers, []wire.Key{here.Key})
 	case len(others) > mostCalled:
 		return false
+	}
+	if patient { // a later change can close it, so a run of proposals waits only once for a device that is off
+		if lagging, _ := s.svc.Lagging(ctx, others); len(lagging) > 0 { // an earlier release's daemon cannot tell
+			return false
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, linkPatience)
 	defer cancel()
 	level, err := s.svc.Level(ctx, others)
-	return err == nil && len(level) == len(others) && s.checkSitesKnowTheAdmins(ctx, "") == nil
+	if err != nil || len(level) < len(others) {
+		return false
+	}
+	here, err = s.svc.Status(ctx) // Level has fetched any removal that they hold
+	return err == nil && len(here.Barred) == 0
 }
 
 func (s *sitting) adminsHaveServedALease(ctx context.Context) bool {
