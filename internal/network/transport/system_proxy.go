@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -51,7 +52,7 @@ type webProxy struct {
 	isLocal func(netip.Addr) bool
 
 	mu sync.Mutex
-	// names holds the name that each address was first found by, since a proxy's rules go by name.
+	// names holds a name that still leads to each address, since a proxy's rules go by name.
 	names   map[netip.Addr]string
 	standIn map[string]netip.Addr
 	last    netip.Addr
@@ -102,10 +103,14 @@ func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) 
 		}
 		addrs, err = append([]netip.Addr{p.standIn[host]}, addrs...), nil
 	}
+	if err != nil { // the caller keeps its last answer
+		return nil, err
+	}
+	maps.DeleteFunc(p.names, func(_ netip.Addr, name string) bool { return name == host })
 	for _, addr := range addrs {
 		p.names[addr.Unmap()] = cmp.Or(p.names[addr.Unmap()], host)
 	}
-	return addrs, err
+	return addrs, nil
 }
 
 func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc) (net.Conn, error) {

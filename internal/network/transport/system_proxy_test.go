@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"testing"
@@ -90,4 +92,39 @@ func TestOnlyOneConnectionToAProxyIsKept(t *testing.T) {
 			t.Errorf("the other connection: %v", err)
 		}
 	})
+}
+
+func TestAProxyIsAskedByANameOnlyWhileThatLeadsToTheAddress(t *testing.T) {
+	t.Parallel()
+	hub := netip.MustParseAddrPort("192.0.2.1:443")
+	for fate, c := range map[string]struct {
+		now  []netip.Addr
+		err  error
+		want string
+	}{
+		"stays": {now: []netip.Addr{hub.Addr()}, want: "hub.example:443"},
+		"moves": {now: []netip.Addr{hub.Addr().Next()}, want: hub.String()},
+		"dies":  {err: &net.DNSError{IsNotFound: true}, want: hub.String()},
+	} {
+		p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
+		resolve := func(addrs []netip.Addr, err error) {
+			if _, err := p.resolve(t.Context(), "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return addrs, err }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		resolve([]netip.Addr{hub.Addr()}, nil)
+		resolve(c.now, c.err)
+		near, far := net.Pipe()
+		go func() {
+			_, _ = p.dial(t.Context(), hub, func(context.Context, string) (net.Conn, error) { return near, nil })
+		}()
+		request, err := http.ReadRequest(bufio.NewReader(far))
+		far.Close()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if request.Host != c.want {
+			t.Errorf("once the name %s, the proxy is asked for %s", fate, request.Host)
+		}
+	}
 }
