@@ -41,9 +41,23 @@ func (l *Ledger) HeardInAnyFormat(self wire.Key, keys []wire.Key, changes []wire
 			heard = append(heard, Serial{Admin: admin.Key, Serial: last})
 		}
 	}
-	slices.SortFunc(heard, func(a, b Serial) int { return a.Admin.Compare(b.Admin) })
+	slices.SortFunc(heard, bySerialsAdmin)
 	return heard
 }
+
+// recoveredMark says that a vote's admin may have cast others and forgotten them.
+// It has the form of a withdrawal by a key that is nobody's, which earlier releases pass on and ignore.
+var recoveredMark = Serial{Admin: wire.Key(wire.Digest("recovered/1", 0))}
+
+// WithRecoveredMark returns what a vote says if its admin's record was recovered.
+func WithRecoveredMark(heard Heard) Heard {
+	return slices.SortedFunc(slices.Values(append(slices.Clip(heard), recoveredMark)), bySerialsAdmin)
+}
+
+func bySerialsAdmin(a, b Serial) int { return a.Admin.Compare(b.Admin) }
+
+// Recovered reports whether the vote bears that mark.
+func (v *Vote) Recovered() bool { return slices.Contains(v.Heard, recoveredMark) }
 
 // StandingVotes is Standing for the votes on one entry.
 func StandingVotes(votes []Vote) []Vote {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -31,25 +30,12 @@ func (v *Vote) Time() time.Time {
 	return time.Unix(int64(min(binary.BigEndian.Uint64(v.Denied[0][markZeros-3:]), latest)), 0).UTC()
 }
 
-// RecoveredFormat is the first in which a vote may bear the RecoveredMark.
-const RecoveredFormat = 5
-
-// RecoveredMark, among a vote's denials, says that its admin may have cast other votes and forgotten them.
-var RecoveredMark = wire.Digest("recovered/1", 0)
-
-// Recovered reports whether the vote bears the RecoveredMark.
-func (v *Vote) Recovered() bool { return has(v.Denied, RecoveredMark) }
-
-// denials returns Denied without the marks that the entry's format has.
+// denials returns Denied without a time mark, if the entry's format has them.
 func (v *Vote) denials(h *Header) []wire.Hash {
-	denials := v.Denied
 	if h.Format >= 2 && v.timed() {
-		denials = denials[1:]
+		return v.Denied[1:]
 	}
-	if h.Format >= RecoveredFormat && v.Recovered() {
-		denials = lists.Without(denials, []wire.Hash{RecoveredMark})
-	}
-	return denials
+	return v.Denied
 }
 
 // SignedAt returns the earliest time that the entry's votes state, or the zero time.

@@ -408,7 +408,7 @@ func TestAVoteSaysThatItsRecordIsOldToAVoucherThatHeardOfNoRecovery(t *testing.T
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	admins, fresh := m.org.Admins, m.opener()
-	v, _ := chain.SignVote(m.org.Scope, admins[0], fresh.Header, []wire.Hash{chain.TimeMark(g.time().Wall.Unix()), chain.RecoveredMark})
+	v, _ := chain.SignVote(m.org.Scope, admins[0], fresh.Header, []wire.Hash{chain.TimeMark(g.time().Wall.Unix())}, chain.WithRecoveredMark(nil)...)
 	g.take(records(chain.Record{Entry: fresh.Entry, Votes: []chain.Vote{v}}))
 	if g.voteInTurn(fresh, g.time().Wall, admins[1:5]...); m.run(time.Minute, g.leased) || g.view.Position > 0 {
 		t.Fatal("it has gone on, though that admin and the four absent ones may have saved an entry")

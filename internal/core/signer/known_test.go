@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -183,5 +184,12 @@ func TestInFormat4AConvictStillCompletesARemovalThatOthersSignedUnawares(t *test
 	w.signRemoval(unaware, 9)
 	if w.sync(unaware); !w.mesh.Barred(w.org.Key(texted)) {
 		t.Fatal("the convict no longer counts: take this out of the known issues")
+	}
+}
+
+// This is expected to fail. Each entry comes so late that the slow clock has passed its date, just as if it were new.
+func TestKnownIssueLateEntriesEndARecoveryIfTheClockStaysSlow(t *testing.T) {
+	if staysMarked(t, 25*time.Hour, 2*time.Hour) {
+		t.Fatal("the mark now stays: take this out of the known issues")
 	}
 }

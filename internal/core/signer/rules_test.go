@@ -2,9 +2,7 @@ package signer_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -174,38 +172,5 @@ func TestNoVoteBlocksAReseatThatCannotBeDenied(t *testing.T) {
 	reseat := w.mesh.Nodes()[0]
 	if w.offer(chain.Proposal{Term: 2, Lists: []chain.Entry{reseat.Entry}, Omit: reseat.IDs, Changes: []roster.Change{w.add("z")}}, 9, 8) {
 		t.Fatal("voted above the reseat's slot")
-	}
-}
-
-func TestARecoveredRecordMarksItsVotesUntilOneIsAccepted(t *testing.T) {
-	for format, want := range map[uint64][]bool{4: {false, false}, 5: {true, false}} {
-		w := newWorldIn(t, format, 3, 2)
-		w.tick = 1000
-		w.begin(1, w.mesh).MarkRecovered()
-		for i, marked := range want {
-			w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Lease: time.Duration(i+1) * time.Hour}), 2)
-			head := w.mesh.Head()
-			if got := slices.ContainsFunc(head.Votes, func(v chain.Vote) bool { return v.Recovered() }); got != marked || head.Header.Position != uint64(i+1) {
-				t.Errorf("in format %d, entry %d has a marked vote: %t", format, head.Header.Position, got)
-			}
-		}
-	}
-}
-
-func TestOnlyAnEntryFromAfterARecoveryEndsIt(t *testing.T) {
-	for _, format := range []uint64{4, 5} { // the device may have missed the switch
-		w := newWorldIn(t, format, 3, 2)
-		w.tick = 1000
-		old := w.propose(2, w.mesh, roster.Change{Lease: time.Hour})
-		w.begin(1, w.mesh).MarkRecovered()
-		if w.approve(w.mesh, old, 1); !w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, an entry that may have been sealed before has ended it", format)
-		}
-		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour}), 3); !w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, the others' entry has ended it, though only a clock calls that new", format)
-		}
-		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 3 * time.Hour}), 1); w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, its own vote for a new entry has not ended it", format)
-		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 	"qmesh/internal/core/signer"
@@ -100,11 +99,11 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earl
 	if err != nil {
 		return err
 	}
-	attendance.Recovered = session.Record.Recovered() && s.ledger.Head().Header.Format >= chain.RecoveredFormat
+	attendance.Recovered = session.Record.Recovered()
 	if err := s.svc.Attend(ctx, attendance); err != nil || !attendance.Recovered {
 		return err
 	}
-	return errors.New("its vote record was recovered while too few vouchers answered, and may be as old")
+	return errors.New("its vote record was recovered lately, and may be as old")
 }
 
 // checkRecoverable keeps an old vote record and a restored device from vouching for each other.

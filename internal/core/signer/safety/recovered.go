@@ -3,36 +3,65 @@ package safety
 import (
 	"slices"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
 
-// A recovery is kept among the rejections, where earlier releases preserve it. Its ID is chain.RecoveredMark, and At its time in Unix seconds.
+// A recovery is kept among the rejections, where earlier releases preserve it. At is its time in Unix seconds.
+// A machine that was just restored may have a slow clock, so that time is unsure until a later vote has set it again.
+var recovery, unsureRecovery = wire.Digest("recovered/1", 0), wire.Digest("recovered/1", 1)
+
+// clocksDiffer is how many seconds apart two admins' clocks may be, and both be right.
+const clocksDiffer = 60
 
 // MarkRecovered notes that the record may lack votes. Each new vote says so, until one for a newer entry is accepted.
-func (s *Signer) MarkRecovered() {
+func (s *Signer) MarkRecovered() { s.dateRecovery(recovery, unsureRecovery) }
+
+// Recovered reports whether the record bears that mark.
+func (r *Record) Recovered() bool { return r.Rejects(recovery) }
+
+func (r *Record) recoveredAt() int64 {
+	if i := slices.IndexFunc(r.Rejected, func(no Rejection) bool { return no.ID == recovery }); i >= 0 {
+		return int64(r.Rejected[i].At)
+	}
+	return 0
+}
+
+func (s *Signer) dateRecovery(marks ...wire.Hash) {
 	at := max(s.Now, 0)
-	for _, n := range append(slices.Clip(s.Ledger.Nodes()), s.Head) { // in case this machine's clock went back too
-		if n.Saved {
+	for _, n := range append(slices.Clip(s.Ledger.Nodes()), s.Head) {
+		if n.Saved { // or one admin's fast clock would keep the mark for years
 			at = max(at, n.SignedAt().Unix())
 		}
 	}
-	s.Record.undecide(chain.RecoveredMark)
-	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: chain.RecoveredMark, At: uint64(at)})
+	s.Record.undecide(recovery, unsureRecovery)
+	for _, mark := range marks {
+		s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: mark, At: uint64(at)})
+	}
 }
 
-// Recovered reports whether the record bears that mark.
-func (r *Record) Recovered() bool { return r.Rejects(chain.RecoveredMark) }
+// redateRecovery precedes a vote on an entry, which is nil unless it is held. A clock that is behind all its votes is taken to be slow.
+func (s *Signer) redateRecovery(n *chain.Node) {
+	switch {
+	case !s.Record.Recovered(), s.Now < s.Record.recoveredAt():
+	case n != nil && s.Now+clocksDiffer < n.SignedAt().Unix():
+		s.MarkRecovered()
+	case s.Record.Rejects(unsureRecovery):
+		s.dateRecovery(recovery)
+	}
+}
 
 // endRecovery drops the mark once the head is newer, since no forgotten vote can be for an entry that follows it.
 // A slow clock makes an old head look newer, so a vote that the key has cast since must be accepted too.
 func (r *Record) endRecovery(l *chain.Ledger) {
-	head := l.Head()
-	accepted := func(b Ballot) bool {
-		since := b.Vote.Recovered() || b.Entry.Header.Format < chain.RecoveredFormat
-		return since && l.Accepted(chain.Ref{Position: b.Entry.Header.Position, Hash: b.Vote.Entry})
+	if !r.Recovered() || r.Rejects(unsureRecovery) {
+		return
 	}
-	over := func(no Rejection) bool { return no.ID == chain.RecoveredMark && int64(no.At) < head.SignedAt().Unix() }
-	if slices.ContainsFunc(r.Rejected, over) && slices.ContainsFunc(r.Votes, accepted) {
-		r.undecide(chain.RecoveredMark)
+	at := r.recoveredAt()
+	accepted := func(b Ballot) bool {
+		return b.Vote.Recovered() && b.Vote.Time().Unix() > at && l.Accepted(chain.Ref{Position: b.Entry.Header.Position, Hash: b.Vote.Entry})
+	}
+	if at < l.Head().SignedAt().Unix() && slices.ContainsFunc(r.Votes, accepted) {
+		r.undecide(recovery)
 	}
 }

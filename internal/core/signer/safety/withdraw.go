@@ -374,13 +374,17 @@ func (s *Signer) signWords() error {
 	return err
 }
 
-// heard returns what a vote on a child of parent says of withdrawals. The votes on the
+// heard returns what a vote on a child of parent says of withdrawals, and of a recovery. The votes on the
 // switch to a format that allows it say nothing, since an earlier release must count them.
 func (s *Signer) heard(parent *chain.Node, removes []wire.Key, changes []wire.Hash) chain.Heard {
 	if parent.Header.Format < chain.HeardFormat {
 		return nil
 	}
-	return s.Ledger.HeardOn(s.Self, removes, changes)
+	heard := s.Ledger.HeardOn(s.Self, removes, changes)
+	if s.Record.Recovered() {
+		return chain.WithRecoveredMark(heard)
+	}
+	return heard
 }
 
 // voteAgain signs anew each vote that the admin took back and now means again, since others may say that

@@ -1,0 +1,76 @@
+package signer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+func TestARecoveredRecordMarksItsVotesUntilALaterOneIsAccepted(t *testing.T) {
+	for format, want := range map[uint64][]bool{3: {true, true, false}, 4: {true, true, false}, 5: {true, true, false}} {
+		w := newWorldIn(t, format, 3, 2)
+		w.tick = 1000
+		w.begin(1, w.mesh).MarkRecovered()
+		for i, marked := range want {
+			w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Lease: time.Duration(i+1) * time.Hour}), 2)
+			head := w.mesh.Head()
+			if got := slices.ContainsFunc(head.Votes, func(v chain.Vote) bool { return v.Recovered() }); got != marked || head.Header.Position != uint64(i+1) {
+				t.Errorf("in format %d, entry %d has a marked vote: %t", format, head.Header.Position, got)
+			}
+		}
+	}
+}
+
+func TestOnlyAnEntryFromAfterARecoveryEndsIt(t *testing.T) {
+	for _, format := range []uint64{4, 5} { // the device may have missed the switch
+		w := newWorldIn(t, format, 3, 2)
+		w.tick = 1000
+		old := w.propose(2, w.mesh, roster.Change{Lease: time.Hour})
+		w.begin(1, w.mesh).MarkRecovered()
+		if w.approve(w.mesh, old, 1); !w.begin(1, w.mesh).Record.Recovered() {
+			t.Errorf("in format %d, an entry that may have been sealed before has ended it", format)
+		}
+		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour}), 3); !w.begin(1, w.mesh).Record.Recovered() {
+			t.Errorf("in format %d, the others' entry has ended it, though only a clock calls that new", format)
+		}
+		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 3 * time.Hour}), 1); w.begin(1, w.mesh).Record.Recovered() {
+			t.Errorf("in format %d, its own vote for a new entry has not ended it", format)
+		}
+	}
+}
+
+// staysMarked has an admin recover on a clock that is over a day slow. After a while by that clock,
+// the admin meets three entries from before the recovery, one at a time, and votes for each.
+func staysMarked(t *testing.T, while, apart time.Duration) bool {
+	w := newWorld(t, 3, 2)
+	w.tick, w.now = 1000, (24 * time.Hour).Milliseconds()
+	elsewhere := w.org.Ledger()
+	for _, name := range []string{"a", "b", "c"} {
+		w.propose(2, elsewhere, w.add(name))
+		w.now += apart.Milliseconds()
+	}
+	w.now = 0
+	w.begin(1, w.mesh).MarkRecovered()
+	w.now += while.Milliseconds()
+	for _, n := range elsewhere.Nodes() {
+		_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{n.Record()}})
+		w.must(err)
+		w.approve(w.mesh, "", 1)
+		w.now += apart.Milliseconds()
+	}
+	if position := w.mesh.Head().Header.Position; position != 3 {
+		t.Fatalf("the log is at %d", position)
+	}
+	return w.begin(1, w.mesh).Record.Recovered()
+}
+
+func TestVotesForOlderEntriesEndNoRecoveryThatASlowClockDated(t *testing.T) {
+	for clock, while := range map[string]time.Duration{"is still slow": 0, "has been put right": 25 * time.Hour} {
+		if !staysMarked(t, while, 0) {
+			t.Errorf("they have ended it, by a clock that %s", clock)
+		}
+	}
+}
