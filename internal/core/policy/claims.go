@@ -147,15 +147,12 @@ func standIn(r *roster.Roster, v roster.Vacancy) End {
 func (l *Layout) claim(o outlook, memory Memory) {
 	all := allClaims(l.Roster, memory)
 	l.Memory, l.contest = Memory{}, o.contest(all)
+	remembered := memory.traced(l.Roster, all)
 	for _, c := range all {
-		v := c.Member.Vacate(c.Hosts)
-		remembered := func(old roster.Vacancy) bool {
-			return old.Subnet.Overlaps(v.Subnet) && (old.Gateway == v.Gateway || slices.ContainsFunc(old.Networks, c.Member.In))
-		}
-		if !l.contest.holds(c) && !slices.ContainsFunc(memory.Subnets, remembered) {
+		if !l.contest.holds(c) && !slices.ContainsFunc(remembered, c.follows) {
 			continue
 		}
-		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, v)
+		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, c.Member.Vacate(c.Hosts))
 		if c.Vacant {
 			l.Warnings = append(l.Warnings, fmt.Sprintf("%s is closed, because its gateway %s was removed: the admins can reassign it with 'qmesh route add', "+
 				"or release it with 'qmesh route remove %[2]s %[1]s'", c.Hosts, c.Member.Name))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -165,5 +166,61 @@ func TestALaptopThatMissedHalfAHandoverAndManyRemovalsGoesOnGuarding(t *testing.
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, DropRoutes: routes}}}))
 	if l := off.look(t, org); len(l.Claims) > 0 {
 		t.Errorf("after a release that it saw, it claims %v", l.Claims)
+	}
+}
+
+func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing.T) {
+	routes := []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	for story, guarded := range map[string]bool{
+		"handover move":                   true,
+		"both":                            true,
+		"remove-old route move":           true,
+		"handover move remove-heir":       true,
+		"handover move pass-on":           true,
+		"handover move pass-on move-on":   true,
+		"handover move forget":            true,
+		"handover move release-heir":      false,
+		"handover release-heir move":      false,
+		"release route-stranger":          false,
+		"release move route-stranger":     false,
+		"move route release":              false,
+		"forget look release":             false,
+		"handover move look release-heir": false,
+	} {
+		for _, format := range []uint64{4, 5} {
+			org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(3, 4)})
+			old, heir, stranger := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), org.Key("clinic-2-device-1")
+			drop, take := roster.MemberEdit{Key: old, DropRoutes: routes}, roster.MemberEdit{Key: heir, AddRoutes: routes}
+			move := roster.MemberEdit{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}
+			edits := map[string][]roster.MemberEdit{
+				"handover": {drop, take}, "move": {move}, "both": {drop, take, move}, "release": {drop}, "route": {take},
+				"pass-on":        {{Key: heir, DropRoutes: routes}, {Key: stranger, AddRoutes: routes}},
+				"move-on":        {{Key: stranger, Leave: []string{"clinic-2"}, Join: []string{"clinic-3"}}},
+				"release-heir":   {{Key: heir, DropRoutes: routes}},
+				"route-stranger": {{Key: stranger, AddRoutes: routes}},
+			}
+			removals := map[string][]wire.Key{"remove-old": {old}, "remove-heir": {heir}}
+			apply := func(c roster.Change) {
+				c.Seen = org.Head.Roster.Revision()
+				org.Append(org.Change(c))
+			}
+			apply(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: routes}}})
+			var off laptop
+			for step := range strings.FieldsSeq("look " + story + " look") {
+				switch step {
+				case "look":
+					off.look(t, org)
+				case "forget":
+					for i := range roster.MaxPrecedents {
+						apply(roster.Change{Edit: []roster.MemberEdit{{Key: stranger, Owner: new(fmt.Sprint("nurse-", i))}}})
+					}
+				default:
+					apply(roster.Change{Edit: edits[step], Remove: removals[step]})
+				}
+			}
+			if l := off.look(t, org); (len(l.Claims) > 0) != guarded {
+				t.Errorf("%s, in format %d: it claims %v and routes %v", story, format, l.Claims, l.Routes)
+			}
+		}
 	}
 }

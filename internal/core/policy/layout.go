@@ -60,7 +60,7 @@ func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
 // holdsFor reports whether laying out another roster would give the same. It does for most entries,
 // which add, remove or edit some other device that has no routes.
 func (l *Layout) holdsFor(r *roster.Roster, self wire.Key) bool {
-	if !l.steady || l.Self != self || trustedUntil(r) != trustedUntil(l.Roster) {
+	if !l.steady || l.Self != self || trustedUntil(r) != trustedUntil(l.Roster) || seenRevision(r) != seenRevision(l.Roster) {
 		return false
 	}
 	old := l.Roster
