@@ -7,13 +7,13 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"qmesh/internal/base/crowd"
 )
 
 // Limits on the socket for guests.
 const (
 	guestPatience  = 2 * time.Second
-	maxGuests      = 16
+	maxGuests      = 32
 	maxGuestHeader = 4 << 10
 	// MaxGuestOrders is how many lines a guest may import at once.
 	MaxGuestOrders = 64
@@ -77,18 +77,12 @@ func WithCaller(ctx context.Context, user User) context.Context {
 // A guestListener keeps in each connection who made it.
 type guestListener struct{ net.Listener }
 
-// A guestAddr passes for the address of a connection, since the limit on connections hides all else about them.
-type guestAddr struct {
-	net.Addr
-	user User
-}
-
 type guestConn struct {
 	net.Conn
 	user User
 }
 
-func (c guestConn) LocalAddr() net.Addr { return guestAddr{c.Conn.LocalAddr(), c.user} }
+func userOf(c net.Conn) User { return c.(guestConn).user }
 
 // Write gives up on a guest who does not read, and who would otherwise keep one of the few places.
 func (c guestConn) Write(data []byte) (int, error) {
@@ -115,9 +109,10 @@ func ServeGuests(l net.Listener, r Reception) *http.Server {
 	})}
 	server.SetKeepAlivesEnabled(false)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		return WithCaller(ctx, c.LocalAddr().(guestAddr).user)
+		return WithCaller(ctx, userOf(c))
 	}
-	go server.Serve(netutil.LimitListener(guestListener{l}, maxGuests)) //nolint:errcheck // it ends only when closed
+	server.ConnState = crowd.Limit(maxGuests, userOf)
+	go server.Serve(guestListener{l}) //nolint:errcheck // it ends only when closed
 	return server
 }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -100,6 +101,26 @@ func TestGuestsWhoDoNotReadLoseTheirPlaces(t *testing.T) {
 		fmt.Fprint(conn, "POST /v1/notice HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}")
 	}
 	if _, err := Visit(dir).Report(t.Context(), ReportQuery{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneGuestCannotTakeEveryPlace(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := ListenForGuests(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ServeGuests(l, callers{}).Close()
+	for range 20 * maxGuests { // which would hold the places for 40 s
+		if conn, err := dialAsGuest(t.Context(), dir); err == nil { // the kernel's queue may be short
+			defer conn.Close()
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := Visit(dir).Report(ctx, ReportQuery{}); err != nil {
 		t.Error(err)
 	}
 }

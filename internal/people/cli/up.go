@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
+	"qmesh/internal/base/crowd"
 	"qmesh/internal/base/errno"
 	"qmesh/internal/base/quiet"
 	"qmesh/internal/device/api"
@@ -240,7 +240,8 @@ func listenHTTP(ctx context.Context, addr string) (net.Listener, error) {
 func serveHTTP(l net.Listener, h http.Handler) (stop func()) {
 	const maxConnections = 64
 	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 32 << 10}
-	go func() { _ = server.Serve(netutil.LimitListener(l, maxConnections)) }() // it ends only by stop
+	server.ConnState = crowd.Limit(maxConnections, crowd.Site)
+	go func() { _ = server.Serve(l) }() // it ends only by stop
 	return func() { _ = server.Close() }
 }
 
