@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/onlink"
 )
@@ -36,6 +37,7 @@ type arming struct {
 
 	mu sync.Mutex
 	place
+	custody custody
 	// links are those that the machine has now. recognised is true while they show it to be at home.
 	links      []link
 	recognised bool
@@ -63,7 +65,7 @@ type prover interface {
 
 func newArming(dir string, phones Phones, arp Neighbourhood) *arming {
 	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir), untold: Landmarks{}, introduced: Landmarks{}}
-	a.saver = store.NewSaver(a.save)
+	a.custody, a.saver = loadCustody(dir), store.NewSaver(a.save)
 	a.recognised = len(a.landmarks) == 0
 	return a
 }
@@ -294,6 +296,18 @@ func (a *arming) wantsKeys(partner wire.Key) bool {
 	return a.keyed != partner
 }
 
+// keysFor notes that this machine serves a gateway's clinic, and returns the keys that it holds for that one, its own first.
+func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.PrivateKey {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	keys := a.phones.GatewayKeys()
+	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
+		a.custody = next
+		a.saver.Save()
+	}
+	return a.custody.heldFor(gateway, keys)
+}
+
 // keyBinding ties sealed keys to one pair.
 func keyBinding(giver, taker wire.Key) []byte {
 	return slices.Concat([]byte("qmesh/phone-keys/1"), giver[:], taker[:])
@@ -335,8 +349,11 @@ func (a *arming) save() error {
 		return nil
 	}
 	a.mu.Lock()
-	p, former := a.place, a.phones.GatewayKeys()[1:]
+	p, custody, former := a.place, a.custody, a.phones.GatewayKeys()[1:]
 	a.mu.Unlock()
+	if err := custody.save(a.dir); err != nil {
+		return err
+	}
 	if err := saveKeys(a.dir, former); err != nil {
 		return err
 	}

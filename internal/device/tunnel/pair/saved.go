@@ -18,7 +18,7 @@ const (
 	home whereabouts = "home\n"
 	away whereabouts = "away\n"
 
-	whereaboutsFile, landmarksFile = "pair", "pair-lan"
+	whereaboutsFile, landmarksFile, custodyFile = "pair", "pair-lan", "pair-keys"
 )
 
 // A place is what outlasts a restart.
@@ -69,6 +69,26 @@ func (p place) save(dir string) error {
 	}
 	data, _ := json.Marshal(p.landmarks) // it never fails for these types
 	return store.WriteFile(filepath.Join(dir, landmarksFile), data)
+}
+
+// loadCustody takes a file that it cannot read for a lost one.
+func loadCustody(dir string) (c custody) {
+	if dir == "" {
+		return nil
+	}
+	data, err := store.ReadFile(filepath.Join(dir, custodyFile))
+	if err != nil || json.Unmarshal(data, &c) != nil {
+		return nil
+	}
+	return c
+}
+
+func (c custody) save(dir string) error {
+	if len(c) == 0 {
+		return nil
+	}
+	data, _ := json.Marshal(c) // it never fails for these types
+	return store.WriteFile(filepath.Join(dir, custodyFile), data)
 }
 
 func saveKeys(dir string, former []*ecdh.PrivateKey) error {

@@ -79,6 +79,8 @@ type Seat struct {
 
 	mu sync.Mutex
 	members
+	// keys are those that the partner may be given, this device's own first.
+	keys     []*ecdh.PrivateKey
 	nonce    nonce
 	standing standing
 	lan      lan
@@ -231,6 +233,7 @@ func (s *Seat) tick() (seated bool) {
 	s.lookAfar(v, m, now.Boot)
 	s.mu.Lock()
 	s.members, s.lan, s.forwards = m, found, forwards
+	s.keys = s.arming.keysFor(v.Roster, m.gateway)
 	woke := s.ticked == 0 || now.Boot-s.ticked >= silentAfter
 	if woke { // the partner may have taken over meanwhile
 		s.woke = now.Boot
@@ -445,7 +448,7 @@ func (s *Seat) Query(from wire.Key, query envelope.Message) {
 }
 
 func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
-	settled, keys := s.standing.own.Leads || s.standing.partner.Leads, s.cfg.Phones.GatewayKeys()
+	settled, keys := s.standing.own.Leads || s.standing.partner.Leads, s.keys
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
 	case query.Handover.WantsKeys && !s.standing.standby && s.canMove(now) && settled:

@@ -81,6 +81,7 @@ func (p *Peer) expireTimers(now time.Duration) {
 	case a == nil:
 	case now >= a.ends:
 		p.blamePath(false)
+		p.ignored++
 		if p.stopInitiating(); now-p.used.get() < giveUpAfter {
 			p.initiate(now, maxUnanswered)
 		}
