@@ -22,7 +22,7 @@ The obvious test is `now - last_seen > 60d`. It is wrong for a device that was e
 So each row counts the seconds for which its gateway has run and looked since the sighting, and a sleep counts for two minutes at most. Another gateway's sighting can only shorten that.
 If the device's own gateway does not answer, the verdict is unknown.
 
-A roamer on the fourth release can be listed wrongly if its hubs are all silent.
+A roamer on the fourth release is seen only by its hubs, so it is [unknown while any voucher is silent](bugs/old-roamer-is-unseen-while-its-hubs-are-silent.md).
 
 ## Why a flag
 

@@ -2,8 +2,11 @@ package desks
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -51,6 +54,14 @@ func TestAnOpenPageLoadsItselfAgainAfterAnUpgrade(t *testing.T) {
 	p.See("cannot reach your desk")
 	p.Miss("it would")
 	p.divert(`path.includes("hello")`, `real(path, init).then((r) => r.json()).then((hello) => Response.json({...hello, signer: hello.signer && "newer"}))`)
+	p.See("it would reload")
+}
+
+func TestAPageThatMissedNoAnswerLoadsItselfAgainAfterAnUpgrade(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	p.See("Nothing waits for you")
+	p.evaluate(`navigation.onnavigate = (e) => { e.preventDefault(); document.body.append("it would " + e.navigationType) }`)
+	d.must(os.Chtimes(filepath.Join(d.signer, "signer.wasm.gz"), time.Time{}, time.Now().Add(time.Hour)))
 	p.See("it would reload")
 }
 

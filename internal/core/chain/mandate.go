@@ -76,3 +76,8 @@ func countFunc[T any](xs []T, match func(T) bool) (n int) {
 	}
 	return n
 }
+
+// TakesApprovals reports whether approvals decide a change that these admins judge, in a log of some format.
+func (m *Mandate) TakesApprovals(format uint64, c *roster.Change) bool {
+	return format >= ApprovalFormat && m.Authority.K > 1 && approvable(c)
+}

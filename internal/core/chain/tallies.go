@@ -21,7 +21,7 @@ type ballotBox struct {
 // TakesApprovals reports whether approvals decide a change here. A removal has its order,
 // a reseat its own rounds, and a seating the quorum that chose the successor. A sole admin's vote says it all.
 func (l *Ledger) TakesApprovals(c *roster.Change) bool {
-	return l.head.Header.Format >= ApprovalFormat && l.head.mandate.Authority.K > 1 && approvable(c)
+	return l.head.mandate.TakesApprovals(l.head.Header.Format, c)
 }
 
 func approvable(c *roster.Change) bool {

@@ -122,6 +122,8 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 	for _, t := range record.Tallies {
 		tallies[t.Change] = t
 	}
+	// An entry that switches the format was judged in the one before, which its header does not give.
+	switches := slices.ContainsFunc(deeds, func(deed signer.Deed) bool { return deed.Change.Format != 0 })
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
 		c.Follows, c.Delegated = deed.Change.Follows, api.DelegatedOf(&deed.Change)
@@ -135,6 +137,7 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 				return e, err
 			}
 			c.SavedBy, _ = signatures(votes, judges.Authority)
+			c.Carried = c.Carried || !switches && judges.TakesApprovals(h.Format, &deed.Change) // whoever sent the entry has left them out
 		}
 		readDecision := account.Decisions(n.notes)
 		for _, key := range deed.Change.Remove {

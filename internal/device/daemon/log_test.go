@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/device/api"
@@ -53,6 +54,24 @@ func TestAnAuditReportsDamageToTheLedger(t *testing.T) {
 		d.db.Write(store.Batch{"cr\x00\x00\x00\x00\x00\x00\x00\x05": []byte("not entry 5")}, 0)
 		if err := audit(d); !errors.Is(err, wire.ErrDamaged) || !errors.Is(d.replica.Ledger().Err(), wire.ErrDamaged) {
 			t.Errorf("%s gave %v, and the ledger has %v", name, err, d.replica.Ledger().Err())
+		}
+	}
+}
+
+func TestVotersDoNotStandInForApprovalsThatWereWithheld(t *testing.T) {
+	for format, named := range map[uint64]int{3: 2, 4: 0} {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: format, Devices: chaintest.Clinics(2, 2)})
+		record := org.Append(org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
+		record.Tallies = nil
+		l := org.Ledger()
+		narrator, err := NewNarrator(l.Roster(), l.Predecessors(), new(store.Memory))
+		if err != nil {
+			t.Fatal(err)
+		}
+		judges, _ := l.MandateAt(record.Entry.Header.Admins)
+		e, err := narrator.Describe(record, judges, func(func(chain.Record) bool) {})
+		if err != nil || len(e.Changes[0].Deciders) != named {
+			t.Errorf("format %d: %+v, %v", format, e.Changes, err)
 		}
 	}
 }

@@ -74,10 +74,27 @@ func (d Duties) Judge(books map[wire.Key][]Row, date time.Time) map[wire.Key]Ver
 			witnesses[row.ID] = append(witnesses[row.ID], witness{gateway, row})
 		}
 	}
+	silent := slices.ContainsFunc(d.Keepers(), func(key wire.Key) bool {
+		_, answered := books[key]
+		return !answered && d.v.Roster.Authority().IsVoucher(key)
+	})
 	for m := range d.v.Roster.Scan() {
-		verdicts[m.Key] = d.judge(m, witnesses[IDOf(m)], date)
+		v := d.judge(m, witnesses[IDOf(m)], date)
+		if silent && d.mayRoamUntold(m, v) {
+			v.Known = false
+		}
+		verdicts[m.Key] = v
 	}
 	return verdicts
+}
+
+// mayRoamUntold reports whether a member may run the fourth release, which never checks in, so that away from its site only
+// its hubs see it. Any voucher may be one. That release cannot run in format 4, but may have until the switch.
+func (d Duties) mayRoamUntold(m *roster.Member, v Verdict) bool {
+	if m.Phone() || v.Release != "" {
+		return false
+	}
+	return d.v.Roster.Format() < 4 || !v.Seen.IsZero()
 }
 
 func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Verdict {

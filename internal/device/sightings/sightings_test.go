@@ -208,3 +208,23 @@ func BenchmarkSeen(b *testing.B) {
 		DutiesIn(v).Judge(books, start)
 	}
 }
+
+func TestADeviceThatNeverChecksInIsUnknownWhileAVoucherIsSilent(t *testing.T) {
+	for _, format := range []uint64{3, 4} {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 4)})
+		duties, home, book := DutiesIn(&view.View{Roster: org.Head.Roster}), org.Key("clinic-1-gateway"), Open(nil, 0)
+		book.Follow(duties, home)
+		for name, release := range map[string]string{"clinic-1-device-1": "0.5", "clinic-1-device-2": ""} {
+			m, _ := org.Head.Roster.ByName(name)
+			book.Saw(m, start, release)
+		}
+		watch(book, 2*day)
+		alone := duties.Judge(map[wire.Key][]Row{home: book.told(0)}, start.Add(2*day))
+		both := duties.Judge(map[wire.Key][]Row{home: book.told(0), org.Key("clinic-2-gateway"): nil}, start.Add(2*day))
+		for name, known := range map[string]bool{"clinic-1-device-1": true, "clinic-1-device-2": false, "clinic-1-device-3": format == 4} {
+			if key := org.Key(name); alone[key].Known != known || !both[key].Known {
+				t.Errorf("format %d, %s: %+v with the hub silent, and otherwise %+v", format, name, alone[key], both[key])
+			}
+		}
+	}
+}

@@ -189,7 +189,8 @@ var errRestored = errors.New("your desk was restored from a backup")
 
 func restoredWarning(why error) string {
 	return fmt.Sprintf("Your desk was restored from a backup, and may not know all that you have signed (%v). "+
-		"Only your answers on removals count. Ask your IT lead to run 'qmesh recover --desk'.", why)
+		"Your answers on removals count, and your other approvals may too, as their cards will show. "+
+		"But you cannot sign a change into the log. Ask your IT lead to run 'qmesh recover --desk'.", why)
 }
 
 // withoutVotes has the browser cast no vote for a tap.

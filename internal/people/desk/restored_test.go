@@ -216,3 +216,12 @@ func TestARecoveredDeskMarksItsVotes(t *testing.T) {
 		t.Error("it would mark the record again for ever")
 	}
 }
+
+func TestARestoredDeskSaysThatApprovalsMayCount(t *testing.T) {
+	r := enrolled(t)
+	r.restore(string(r.pairingDir))
+	r.silence = errors.New("a gateway is silent")
+	if said := strings.Join(r.page().Warnings, " "); !strings.Contains(said, "your other approvals may too") {
+		t.Error(said)
+	}
+}

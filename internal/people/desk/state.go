@@ -19,6 +19,8 @@ import (
 
 // A state is all that the page shows. The page keeps nothing from one to the next.
 type state struct {
+	// Signer is the greeting's, for a page that has slept through an upgrade.
+	Signer   string   `json:"signer"`
 	Warnings []string `json:"warnings"`
 	// Asides go under the cards, folded.
 	Asides []string `json:"asides,omitempty"`
@@ -106,7 +108,7 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 			c.Approve, c.Reject = withoutVotes(c.Approve), withoutVotes(c.Reject)
 		}
 	}
-	s.Found = wallet.Find(l, r.FormValue("find"))
+	s.Signer, s.Found = d.signerTag(), wallet.Find(l, r.FormValue("find"))
 	s.follow(l, r.Form["spared"], r.Form["suspended"])
 	if err := d.followRejected(r.Context(), &s, r.Form["rejected"]); err != nil {
 		return err

@@ -168,6 +168,7 @@ async function refresh() {
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;
   const state = response.json();
+  if (state.signer !== installed) return location.reload();
   await show("cards", () => {
     display(above, cards, below, search, spare);
     warm().catch(() => {}); // a tap tries again, and says what is wrong
