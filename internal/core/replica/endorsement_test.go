@@ -455,3 +455,23 @@ func TestAnEntryThatOnlyARecoveredRecordNamesIsStillInDoubt(t *testing.T) {
 		t.Error("it has a lease")
 	}
 }
+
+func TestNoConvictIsAwaitedBeforeTheDevicesAreAsked(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	gateways, laptops := m.clinics(1, 3)
+	g, convict, honest := gateways[0], m.org.Admins[0], m.org.Admins[1:]
+	g.restore(g.disk.Backup())
+	m.link(g, laptops...)
+	then := g.time().Wall.Add(-time.Hour)
+	rival := func(lease time.Duration) *chain.Node {
+		return chaintest.Child(m.org.Head, m.org.Change(roster.Change{Lease: lease}))
+	}
+	g.voteInTurn(rival(time.Hour), then, m.org.Admins[:5]...)
+	g.voteInTurn(rival(2*time.Hour), then, convict)
+	g.voteInTurn(rival(3*time.Hour), then, m.org.Admins[5:]...)
+	g.attendedBy(honest...)
+	m.await("it waits only for a thaw", 10*time.Second, func() bool {
+		challenge, _ := g.Challenge()
+		return g.view.Frozen && challenge == wire.Hash{}
+	})
+}

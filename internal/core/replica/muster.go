@@ -70,7 +70,8 @@ func (v *vouching) tied() bool {
 		return false
 	}
 	d := v.doubts(noVote)
-	attended := func(admin roster.Admin) bool { return d.heard[admin.Key] || slices.Contains(d.forgot, admin.Key) }
+	excused := slices.Concat(d.forgot, l.Convicted()) // a convict may never come, and cannot be retired without a seal
+	attended := func(admin roster.Admin) bool { return d.heard[admin.Key] || slices.Contains(excused, admin.Key) }
 	if !d.allSaved() && !lists.Every(l.Roster().Authority().Admins, attended) {
 		return false
 	}

@@ -193,3 +193,24 @@ func TestKnownIssueLateEntriesEndARecoveryIfTheClockStaysSlow(t *testing.T) {
 		t.Fatal("the mark now stays: take this out of the known issues")
 	}
 }
+
+// This is expected to fail. The honest admins see just what they would if the liar had never voted.
+func TestKnownIssueOneLiarForksTheLogOnceTheVouchersAreCalledDestroyed(t *testing.T) {
+	w := bereft(t, 3)
+	ids := w.split([]int{1}, []int{2})
+	secret := w.mesh.Clone()
+	sealed := secret.Nodes()[slices.IndexFunc(secret.Nodes(), func(n *chain.Node) bool { return n.Voted(w.key(2).Public()) })]
+	record := w.org.Vote(sealed.Entry, w.key(3))
+	record.Seal = w.org.Certify(chain.Commit, sealed)
+	_, err := secret.Add(chain.Bundle{Records: []chain.Record{record}})
+	w.must(err)
+	for admin := 1; admin <= 3; admin++ {
+		w.must(w.begin(admin, w.mesh).Approve(w.item(ids[0]), w.item(ids[1])))
+	}
+	w.destroyed = true
+	_, _ = w.tryReseat(3, w.mesh, "clinic-1-device-1")
+	w.persist(1, 2, 3)
+	if !secret.Accepted(sealed.Ref()) || w.mesh.Head().Header.Position == 0 || w.mesh.Accepted(sealed.Ref()) {
+		t.Fatalf("the log no longer forks: take this out of the known issues\n%s", w)
+	}
+}

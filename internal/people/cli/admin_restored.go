@@ -33,24 +33,22 @@ func (s *sitting) keepCheckpoint(ctx context.Context) {
 	}
 }
 
-// returnCheckpoint gives a restored device the newer log that this key has seen.
-func (s *sitting) returnCheckpoint(ctx context.Context) error {
-	if !s.view.Behind() {
-		return nil
-	}
+// returnCheckpoint gives a restored device the newer log that this key has seen, and reports whether it did.
+func (s *sitting) returnCheckpoint(ctx context.Context) bool {
+	var export []byte
 	status, err := s.svc.Status(ctx)
-	if err != nil || !status.Restored {
-		return err
+	if err == nil && status.Restored {
+		export, err = s.key.Checkpoint(status.Log)
 	}
-	export, err := s.key.Checkpoint(s.log)
-	if export == nil {
-		return err
+	if export != nil {
+		_, err = s.svc.ImportFrom(ctx, bytes.NewReader(export))
 	}
-	if _, err := s.svc.ImportFrom(ctx, bytes.NewReader(export)); err != nil {
-		return err
+	if err != nil {
+		s.notef("WARNING: this key's copy of the log could not be imported: %s.", failureLine(err))
+	} else if export != nil {
+		s.notef("This device was restored. It now has the newer log that this key had seen.")
 	}
-	s.notef("This device was restored. It now has the newer log that this key had seen.")
-	return s.refresh(ctx)
+	return export != nil && err == nil
 }
 
 // attending runs a command, and then answers a restored voucher that waits for the admins. The command may have had no new vote to cast.

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
@@ -132,11 +133,12 @@ func (a *app) sit(ctx context.Context, svc api.Service, keyFile string) (*sittin
 		return nil, err
 	}
 	s := &sitting{app: a, svc: svc, keyFile: keyFile, key: key}
-	if err := s.refresh(ctx); err != nil {
-		return s, err
+	err = s.refresh(ctx)
+	if behind := errors.Is(err, replica.ErrNoLog) || err == nil && s.view.Behind(); behind && s.returnCheckpoint(ctx) {
+		err = s.refresh(ctx)
 	}
-	if err := s.returnCheckpoint(ctx); err != nil {
-		s.notef("WARNING: this key's copy of the log could not be imported: %s.", failureLine(err))
+	if err != nil {
+		return s, err
 	}
 	return s, s.awaitGrant(ctx)
 }
