@@ -475,3 +475,32 @@ func TestNoConvictIsAwaitedBeforeTheDevicesAreAsked(t *testing.T) {
 		return g.view.Frozen && challenge == wire.Hash{}
 	})
 }
+
+// passOverAfterARecovery has all the admins attend, and sign a rival of an entry that four had voted for. A fifth has been recovered.
+func (d *device) passOverAfterARecovery(withdrawn *chain.Node) {
+	m := d.m
+	_, _ = d.Forgot(d.time(), m.org.Admins[4].Public())
+	for _, admin := range m.org.Admins[:4] {
+		challenge, _ := d.Challenge()
+		a, _ := seal.Attend(m.org.Scope, admin, challenge, withdrawn.Hash)
+		if err := d.TakeAttendance(d.time(), a); err != nil {
+			m.Fatal(err)
+		}
+	}
+	d.attendedBy(m.org.Admins[4:]...)
+	d.voteInTurn(m.opener(), d.time().Wall, m.org.Admins[:5]...)
+}
+
+func TestARecoveredAdminMayHaveCompletedAWithdrawnEntry(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	gateways, laptops := m.clinics(1, 2)
+	g, backup := gateways[0], gateways[0].disk.Backup()
+	withdrawn := chaintest.Child(m.org.Head, m.org.Add(newcomer("typo")))
+	g.voteInTurn(withdrawn, g.time().Wall, m.org.Admins[:5]...)
+	m.await("the laptop accepts it", time.Minute, func() bool { return laptops[0].view.Head == withdrawn.Hash })
+	laptops[0].crash()
+	g.restore(backup)
+	if g.passOverAfterARecovery(withdrawn); m.run(time.Minute, func() bool { return g.view.Position > 0 }) {
+		t.Error("it has forked the log")
+	}
+}

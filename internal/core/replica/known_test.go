@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"qmesh/internal/core/chain/chaintest"
-	"qmesh/internal/core/seal"
 )
 
 // This is expected to fail: it passes while the bug shows. All that can be asked is just as it would be if the lost entry had never been made.
@@ -50,16 +49,7 @@ func TestKnownIssueOneRecoveryLeavesAWithdrawnEntryInDoubt(t *testing.T) {
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	withdrawn := chaintest.Child(m.org.Head, m.org.Add(newcomer("typo")))
-	_, _ = g.Forgot(g.time(), m.org.Admins[4].Public())
-	for _, admin := range m.org.Admins[:4] {
-		challenge, _ := g.Challenge()
-		a, _ := seal.Attend(m.org.Scope, admin, challenge, withdrawn.Hash)
-		if err := g.TakeAttendance(g.time(), a); err != nil {
-			t.Fatal(err)
-		}
-	}
-	g.attendedBy(m.org.Admins[4:]...)
-	if g.voteInTurn(m.opener(), g.time().Wall, m.org.Admins[:5]...); m.run(time.Minute, g.leased) {
+	if g.passOverAfterARecovery(withdrawn); m.run(time.Minute, g.leased) {
 		t.Error("the bug is gone: it has a lease while a laptop is off")
 	}
 }
