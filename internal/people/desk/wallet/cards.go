@@ -125,8 +125,28 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		return -newest[c.Device.Key]
 	}
 	slices.SortStableFunc(t.Cards, func(a, b Card) int { return place(a) - place(b) })
-	t.Notes, t.Asides, t.Undelivered = lists.Without(sit.Notes, sit.Asides), sit.Asides, s.Undelivered()
+	t.sortNotes(sit)
+	t.Undelivered = s.Undelivered()
 	return t, nil
+}
+
+// sortNotes fills in Notes and Asides. The signatures on a rejected removal are a warning only to those who can take them back.
+func (t *Table) sortNotes(sit signer.Situation) {
+	t.Asides = slices.Concat(sit.Asides, lists.Among(sit.Notes, lists.Map(sit.Abandoned, t.session.StillCounts)))
+	t.Notes = lists.Without(sit.Notes, t.Asides)
+	var signed []string
+	for _, item := range sit.Abandoned {
+		for _, key := range item.CutsOff(t.ledger) {
+			onACard := slices.ContainsFunc(t.Cards, func(c Card) bool { return slices.Contains(c.Removes, key) })
+			if told := account.Now(t.ledger, key); !onACard && slices.Contains(told.Names(), t.admin) {
+				signed = append(signed, told.Device)
+			}
+		}
+	}
+	if slices.Sort(signed); len(signed) > 0 {
+		t.Notes = append(t.Notes, fmt.Sprintf("Your approval still counts against %s, though the removal was rejected. To take it back, search for the device below.",
+			strings.Join(slices.Compact(signed), ", ")))
+	}
 }
 
 func (t *Table) owes(item signer.Item) bool { return t.session.Owes(item) || t.session.CanPress(item) }
@@ -321,7 +341,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if item.Rejected { // the exception then tells of the rejection, which is older than any open report
 		again := exception.Open && !t.session.StillOpposes(item)
 		if item.Rejected = len(dismiss) == 0 && !again; again {
-			card.Status = append(card.Status, "It was proposed again after you said no.")
+			card.Status = append(card.Status, "It was proposed again after you said no, or an approval crossed with your answer.")
 		}
 		exception.Why = ""
 	}

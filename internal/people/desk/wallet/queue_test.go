@@ -211,3 +211,43 @@ func TestAReseatsSecondRoundAsksForAnotherSignature(t *testing.T) {
 		t.Errorf("the card is %+v", card)
 	}
 }
+
+func TestARejectedRemovalWarnsOnlyTheAdminsWhoStillSignIt(t *testing.T) {
+	o := newOffice(t)
+	key := o.org.Key("clinic-1-device-1")
+	id := o.propose(0, roster.Change{Remove: []wire.Key{key}})
+	for admin := 1; admin <= 3; admin++ {
+		o.tap(admin, o.card(admin, id).Reject)
+	}
+	lay := func(admin int) *Table {
+		table, err := Lay(o.ledger, o.org.Admins[admin].Public(), o.records[admin], nil)
+		o.must(err)
+		return table
+	}
+	if other := lay(4); len(other.Notes) > 0 || len(other.Asides) != 1 {
+		t.Errorf("another admin is warned of %q, with notes %q", other.Notes, other.Asides)
+	}
+	if notes := lay(0).Notes; len(notes) != 1 || !strings.HasPrefix(notes[0], "Your approval still counts against clinic-1-device-1,") {
+		t.Errorf("its signer is warned of %q", notes)
+	}
+	o.tap(0, lay(0).Removal(key, "").Reject)
+	if notes := lay(0).Notes; len(notes) > 0 {
+		t.Errorf("after the take-back: %q", notes)
+	}
+}
+
+func TestAnApprovalThatCrossedARejectionIsNotCalledANewProposal(t *testing.T) {
+	o := newOffice(t)
+	id := o.propose(1, roster.Change{Remove: []wire.Key{o.org.Key("clinic-1-device-1")}})
+	apart := o.ledger.Clone()
+	o.tap(2, o.card(2, id).Approve)
+	approved := o.ledger.Snapshot()
+	o.ledger = apart
+	o.tap(0, o.card(0, id).Reject)
+	_, err := o.ledger.Add(approved)
+	o.must(err)
+	o.tap(1, o.card(1, id).Reject)
+	if said := strings.Join(o.card(0, id).Status, " "); !strings.Contains(said, "or an approval crossed with your answer") {
+		t.Error(said)
+	}
+}
