@@ -1,6 +1,6 @@
 # A gateway's own LAN address goes dead at a takeover
 
-This is still open.
+This is still open, and no fix was tried.
 
 - **Found by** an independent tester (a model) of gateways with a standby.
 - **How it shows.** After a drill, connections from the mesh to the idle machine's own LAN address hang, and no new one opens.
