@@ -63,15 +63,32 @@ func TestVotersDoNotStandInForApprovalsThatWereWithheld(t *testing.T) {
 		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: format, Devices: chaintest.Clinics(2, 2)})
 		record := org.Append(org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
 		record.Tallies = nil
-		l := org.Ledger()
-		narrator, err := NewNarrator(l.Roster(), l.Predecessors(), new(store.Memory))
-		if err != nil {
-			t.Fatal(err)
-		}
-		judges, _ := l.MandateAt(record.Entry.Header.Admins)
-		e, err := narrator.Describe(record, judges, func(func(chain.Record) bool) {})
-		if err != nil || len(e.Changes[0].Deciders) != named {
-			t.Errorf("format %d: %+v, %v", format, e.Changes, err)
+		if got := deciders(t, org, record); len(got) != named {
+			t.Errorf("format %d names %v", format, got)
 		}
 	}
+}
+
+// This is expected to fail: it passes while the bug shows. The third vote may have been cast unasked.
+func TestKnownIssueVotesPastTheQuorumPassForDecidersInFormat3(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: 3, Devices: chaintest.Clinics(2, 2)})
+	record := org.Append(org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
+	if named := deciders(t, org, org.Vote(record.Entry, org.Admins...)); len(named) != 3 {
+		t.Errorf("the bug is gone: %v", named)
+	}
+}
+
+// deciders returns those of an entry's first change, as a device that has no notes gives them.
+func deciders(t *testing.T, org *chaintest.Org, record chain.Record) []string {
+	l := org.Ledger()
+	narrator, err := NewNarrator(l.Roster(), l.Predecessors(), new(store.Memory))
+	if err != nil {
+		t.Fatal(err)
+	}
+	judges, _ := l.MandateAt(record.Entry.Header.Admins)
+	e, err := narrator.Describe(record, judges, func(func(chain.Record) bool) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e.Changes[0].Deciders
 }
