@@ -23,6 +23,8 @@ const (
 	Forwarded = 0x16
 	// FirstRequest is followed by a removal's serial, and the indexes of the pieces that its receiver lacks.
 	FirstRequest = 0x17
+	// FirstTally is followed by how many bytes have been read from the connection that it travels on.
+	FirstTally = 0x18
 
 	// LinkBits are those of which QUIC sets one.
 	LinkBits = 0xc0

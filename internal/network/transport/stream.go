@@ -31,10 +31,11 @@ const (
 type stream struct {
 	conn *tls.Conn
 	// ready has a token while lanes may hold frames.
-	ready chan struct{}
-	mu    sync.Mutex
-	lanes [packet.Lanes]fairQueue[frames]
-	pace  pace
+	ready  chan struct{}
+	mu     sync.Mutex
+	lanes  [packet.Lanes]fairQueue[frames]
+	pace   pace
+	window window
 }
 
 // frames are a few packets, each after its length.
@@ -88,9 +89,10 @@ func (s *stream) next(b []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	limit := s.pace.limit(now)
+	limit, open := s.pace.limit(now), s.window.isOpen(now)
+	b = s.window.appendTally(b)
 	for i := range s.lanes {
-		for len(b) < limit {
+		for len(b) < limit && (open || packet.Lane(i) != packet.DataLane) {
 			f, ok := s.lanes[i].pop()
 			if !ok {
 				break
@@ -102,6 +104,7 @@ func (s *stream) next(b []byte) []byte {
 		}
 	}
 	s.pace.bytes += len(b)
+	s.window.written += uint64(len(b))
 	return b
 }
 
@@ -142,7 +145,7 @@ func (s *stream) read(deliver func(data []byte, segment int)) {
 	for buf := make([]byte, 0, smallBuffer); s.conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) == nil; {
 		n, err := s.conn.Read(buf[len(buf):cap(buf)])
 		full := len(buf)+n == cap(buf)
-		rest, ok := deliverFrames(buf[:len(buf)+n], deliver)
+		rest, ok := s.take(buf[:len(buf)+n], deliver)
 		if err != nil || !ok {
 			return
 		}
@@ -150,6 +153,31 @@ func (s *stream) read(deliver func(data []byte, segment int)) {
 			buf = slices.Grow(buf, 2*cap(buf)-len(buf))
 		}
 	}
+}
+
+// take is deliverFrames, but for the tallies. Those are shorter than any packet, so they end a run.
+func (s *stream) take(data []byte, deliver func(data []byte, segment int)) (rest []byte, ok bool) {
+	rest, ok = deliverFrames(data, func(run []byte, segment int) {
+		for len(run) > 0 {
+			last := (len(run) - 1) / segment * segment
+			if !isTally(run[last:]) {
+				deliver(run, segment)
+				return
+			}
+			s.mu.Lock()
+			s.window.takeTally(time.Now(), run[last:])
+			s.mu.Unlock()
+			signal(s.ready)
+			run = run[:last]
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.window.noteRead(len(data) - len(rest))
+	if s.window.owed {
+		signal(s.ready)
+	}
+	return rest, ok
 }
 
 // deliverFrames closes up the whole frames in data to make runs, and returns what is left.

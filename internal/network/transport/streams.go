@@ -191,7 +191,7 @@ func (m *Mux) noteAccepted(peer wire.Key, mayBePeer bool) {
 
 // serve runs a connection to its end.
 func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
-	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1)}
+	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1), window: newWindow(isProxied(conn.NetConn().(*corked).Conn))}
 	m.streams.open.Store(hop.Stream, s)
 	ctx, cancel := m.streams.start(m.ctx, hop)
 	// TLS's own Close would wait to say goodbye on a connection that may have stalled.

@@ -51,6 +51,12 @@ type dialledConn struct {
 	address string
 	port    dialPort
 	heard   atomic.Bool
+	proxied bool
+}
+
+func isProxied(conn net.Conn) bool {
+	c, dialled := conn.(*dialledConn)
+	return dialled && c.proxied
 }
 
 func (c *dialledConn) Read(b []byte) (int, error) {

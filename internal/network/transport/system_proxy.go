@@ -196,6 +196,9 @@ func dialThrough(ctx context.Context, proxy *url.URL, target string, addr netip.
 		conn.Close()
 		return nil, err
 	}
+	if c, dialled := conn.(*dialledConn); dialled {
+		c.proxied = true
+	}
 	return conn, nil
 }
 
