@@ -130,6 +130,13 @@ func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc)
 		return dial(ctx, addr.String())
 	}
 	conn, err := dialThrough(ctx, proxy, target, addr, dial)
+	status, refused := errors.AsType[proxyRefusal](err)
+	if refused && status != http.StatusProxyAuthRequired && target != addr.String() && !p.standsIn(addr.Addr()) {
+		// The name may be out of use, or unknown to the proxy.
+		if conn, err := dialThrough(ctx, proxy, addr.String(), addr, dial); err == nil {
+			return conn, nil
+		}
+	}
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		p.warnings.Do(func() {
 			p.logger.Warn("cannot connect through HTTPS_PROXY", "proxy", proxy.Host, "to", target, "cause", err)
@@ -202,6 +209,13 @@ func dialThrough(ctx context.Context, proxy *url.URL, target string, addr netip.
 	return conn, nil
 }
 
+// A proxyRefusal is an HTTP status.
+type proxyRefusal int
+
+func (r proxyRefusal) Error() string {
+	return fmt.Sprintf("the proxy answered %d %s", int(r), http.StatusText(int(r)))
+}
+
 // requestTunnel may read ahead, since the far end is a TLS server, and says nothing until it is spoken to.
 func requestTunnel(conn net.Conn, target string, user *url.Userinfo) error {
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: target}, Host: target, Header: http.Header{}}
@@ -217,7 +231,7 @@ func requestTunnel(conn net.Conn, target string, user *url.Userinfo) error {
 		return fmt.Errorf("reading the proxy's answer: %w", err)
 	}
 	if reply.StatusCode/100 != 2 {
-		return fmt.Errorf("the proxy answered %d %s", reply.StatusCode, http.StatusText(reply.StatusCode))
+		return proxyRefusal(reply.StatusCode)
 	}
 	return nil
 }

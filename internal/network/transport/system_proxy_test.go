@@ -128,3 +128,27 @@ func TestAProxyIsAskedByANameOnlyWhileThatLeadsToTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyThatCannotFindANameIsAskedForTheAddress(t *testing.T) {
+	t.Parallel()
+	hub := netip.MustParseAddrPort("192.0.2.1:443")
+	p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
+	_, _ = p.resolve(t.Context(), "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{hub.Addr()}, nil })
+	for status, want := range map[string]bool{"503": true, "404": true, "403": true, "407": false} {
+		_, err := p.dial(t.Context(), hub, func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				reply := status
+				if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Host == hub.String() {
+					reply = "200"
+				}
+				_, _ = io.WriteString(far, "HTTP/1.1 "+reply+" \r\n\r\n")
+			}()
+			return near, nil
+		})
+		if (err == nil) != want {
+			t.Errorf("after a %s for the name: %v", status, err)
+		}
+	}
+}
