@@ -19,7 +19,8 @@ import (
 type door struct {
 	// The last dial is judged at judgeAt, by when the hub last took a connection.
 	judgeAt, acceptedAt time.Duration
-	closed              bool
+	// impostor is set if some other machine took that one.
+	closed, impostor bool
 	// muteSince is when it took the first of the connections that it has taken in a row.
 	muteSince time.Duration
 	// knockAt is when a knock follows the last look, or pace.Never.
@@ -43,9 +44,9 @@ func (n *Node) Accepted(now time.Duration, hub wire.Key, mayBeHub bool) {
 		if now-p.door.acceptedAt > timing.Mute {
 			p.door.muteSince = now
 		}
-		p.door.acceptedAt = now
+		p.door.acceptedAt, p.door.impostor = now, false
 	default:
-		p.door.acceptedAt = longAgo
+		p.door.impostor = true
 	}
 }
 
@@ -87,7 +88,7 @@ func (n *Node) mindDoors() {
 func (n *Node) mayBeStalled(hub *peer) bool {
 	d := hub.door
 	takes := n.now-d.acceptedAt <= timing.Claim+lateAfter*n.timeout(hub) // no port is dialled again while its handshake waits
-	return takes && n.now-d.muteSince <= timing.Mute
+	return takes && !d.impostor && n.now-d.muteSince <= timing.Mute
 }
 
 // findClosed goes by a border's own dials. Any other device goes by most of its neighbours, as it does for silent hubs.
