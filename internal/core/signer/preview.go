@@ -169,6 +169,25 @@ func (p *previewer) network(name string) {
 	if unreachable != nil {
 		p.say("no rule of %s then lets anything reach %s", name, some(unreachable))
 	}
+	p.subnetsShut(was, now)
+}
+
+// subnetsShut names the routed subnets that a network's first rules stop its members from reaching freely.
+func (p *previewer) subnetsShut(was, now roster.Network) {
+	if !was.Open() {
+		return
+	}
+	var shut []string
+	for _, m := range p.census().In(now.Name) {
+		for _, route := range m.Routes {
+			if _, free := now.Covers(roster.Rule{To: roster.Selector{Device: m.Key, Subnet: route}}); !free {
+				shut = append(shut, fmt.Sprintf("%s behind %s", route, m.Name))
+			}
+		}
+	}
+	if shut != nil {
+		p.say("WARNING: 'any' matches no routed machine, so this blocks the members of %s from these subnets, except as a rule that names one allows: %s", now.Name, some(shut))
+	}
 }
 
 // reinstated names the rules that an edit brings back, because they were cleared while it waited.
