@@ -266,17 +266,16 @@ func (p *previewer) member(key wire.Key) {
 		p.say("WARNING: the subnets and phones behind %s lose their access with it, on %s", m.Name, m.Expires)
 	}
 	was, now := parts(p.before, key), parts(p.after, key)
-	for _, side := range []struct {
-		verb       string
-		from, less []string
-	}{{"gains", now, was}, {"loses", was, now}} {
-		changed := slices.DeleteFunc(slices.Clone(side.from), func(part string) bool { return slices.Contains(side.less, part) })
-		for _, part := range changed[:min(len(changed), previewed)] {
-			p.say("%s %s %s", p.after.Label(key), side.verb, part)
-		}
-		if len(changed) > previewed {
-			p.say("%s %s %d more kinds of access", p.after.Label(key), side.verb, len(changed)-previewed)
-		}
+	p.sayParts(p.after.Label(key)+" gains", lists.Without(now, was))
+	p.sayParts(p.after.Label(key)+" loses", lists.Without(was, now))
+}
+
+func (p *previewer) sayParts(start string, parts []string) {
+	for _, part := range parts[:min(len(parts), previewed)] {
+		p.say("%s %s", start, part)
+	}
+	if len(parts) > previewed {
+		p.say("%s %d more kinds of access", start, len(parts)-previewed)
 	}
 }
 
@@ -289,6 +288,9 @@ func parts(r *roster.Roster, key wire.Key) (all []string) {
 	for _, n := range r.Networks() {
 		if n.Open() && m.In(n.Name) {
 			all = append(all, "free access to and from every member of "+n.Name)
+			for _, route := range m.Routes {
+				all = append(all, fmt.Sprintf("a way for %s to be reached by every member of %s", route, n.Name))
+			}
 		}
 		for _, rule := range n.Rules {
 			if policy.LetsIn(&rule, n.Name, m) {

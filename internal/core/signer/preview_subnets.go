@@ -102,26 +102,3 @@ func aliasHeld(r *roster.Roster, key wire.Key, route netip.Prefix) (alias roster
 	}
 	return alias
 }
-
-// MovesTogether warns of the plain addresses that some changes would move only together with others that wait.
-func MovesTogether(r *roster.Roster, approved, waiting []Item) (lines []string) {
-	moving := func(items []Item) (changes []roster.Change) {
-		for _, item := range items {
-			if c := item.Change(); item.Stage != Saved && !item.Rejected && mayMove(c) {
-				changes = append(changes, c)
-			}
-		}
-		return changes
-	}
-	ours := func(item Item) bool {
-		return slices.ContainsFunc(approved, func(a Item) bool { return a.id == item.id })
-	}
-	for _, move := range policy.MovesTogether(r, moving(approved), moving(slices.DeleteFunc(slices.Clone(waiting), ours))) {
-		lines = append(lines, fmt.Sprintf("WARNING: together with the other changes that wait, for %s, %s", some(move.Devices), move.Text))
-	}
-	return lines
-}
-
-func mayMove(c roster.Change) bool {
-	return len(c.Edit)+len(c.Networks) > 0 || c.Replacing() || slices.ContainsFunc(c.Add, func(m roster.Member) bool { return len(m.Routes) > 0 })
-}

@@ -45,7 +45,7 @@ func (s *sitting) show(d decision) {
 			writeLine(out, "    %s", line)
 		}
 	}
-	for _, line := range append(signer.MovesTogether(s.view.Saved(), d.approve, waiting), s.view.Suspensions(d.approve)...) {
+	for _, line := range append(signer.PreviewTogether(s.view.Saved(), d.approve, waiting), s.view.Suspensions(d.approve)...) {
 		writeLine(out, "%s", line)
 	}
 	for _, item := range s.view.UndeliveredItems() {

@@ -99,7 +99,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
 			exception = exceptions[i]
 		}
-		moves := signer.MovesTogether(s.Saved(), []signer.Item{item}, sit.Waiting)
+		moves := signer.PreviewTogether(s.Saved(), []signer.Item{item}, sit.Waiting)
 		card := t.waiting(item, conflicts[item.Hash()], exception, moves)
 		t.Owes = t.Owes || item.Settled() && t.owes(item)
 		if inTheWay[item.ID] {

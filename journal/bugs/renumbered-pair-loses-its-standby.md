@@ -1,0 +1,9 @@
+# A pair lost its standby when its only subnet was changed
+
+- **Found by** an independent tester (a model) of concurrent changes, in a unit test.
+- **How it showed.** A `route add` and a `route remove` waited together. The pair kept its standby only if the addition landed first.
+- **Cause.** A gateway with no subnet has no standby, and a later subnet does not bring one back.
+- **Fix.** The tools refuse the removal while it could land ahead of the addition. That holds in every format.
+- **Cost.** The admins reject the removal, and propose it again. One that has its quorum before anyone hears of the addition still ends the pair, as its prompt warned.
+- **Test.** `TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby`.
+- **Tried.** Going by the order in `pending` failed for rivals, which land in the order in which they were made. Having the log bring the standby back was ruled out on paper, since that undoes an approved restriction.
