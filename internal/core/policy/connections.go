@@ -21,6 +21,8 @@ type talker struct {
 	expects atomic.Uint64
 	// told is set by Ended.
 	told bool
+	// owed is set by Ended for a phone that was shut out, and so is told on its return. It has no gate of its own.
+	owed bool
 	// gone is set once it has sent a reset on a connection that is over.
 	gone bool
 	// guest is set by Lent.
@@ -254,7 +256,7 @@ func (p *Pass) Ended() (resets []Reset) {
 		if f.mirrored && aside { // the partner tells them
 			continue
 		}
-		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !p.over(key, f) {
+		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !f.owed() && !p.over(key, f) {
 			continue
 		}
 		for i, sent := range []tuple{key, key.reverse()} {
@@ -266,6 +268,7 @@ func (p *Pass) Ended() (resets []Reset) {
 			if successor != nil {
 				end.via = successor
 			} else if !p.reaches(end, sent.src, heldBy) {
+				end.owed = end.owed || p.shutsOutPhone(sent.src)
 				continue
 			}
 			if end.told = true; end.via == nil && f.outlivedStack {
@@ -300,6 +303,14 @@ func (p *Pass) successor(end *talker, sent tuple, heldBy [4]byte) *roster.Member
 	}
 	return nil
 }
+
+// shutsOutPhone reports whether an address is that of one of this gateway's phones, which is suspended or has expired.
+func (p *Pass) shutsOutPhone(address [4]byte) bool {
+	m, ok := p.layout.Roster.ByAddr(addr(address))
+	return ok && m.Via == p.layout.Principal && Standing(p.view, p.now, m) != ""
+}
+
+func (f *flow) owed() bool { return f.ends[0].owed || f.ends[1].owed }
 
 func (f *flow) untold() bool {
 	mayBeOpen := f.open() || f.resumed && f.stage() == unanswered

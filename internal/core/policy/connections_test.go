@@ -488,3 +488,20 @@ func TestAWithdrawnRouteResetsItsMachineAfterARestart(t *testing.T) {
 		t.Error("the machine's answer to the prompt draws no reset")
 	}
 }
+
+func TestAPhoneThatWasShutOutIsToldOfItsEndedConnectionsOnItsReturn(t *testing.T) {
+	for _, server := range []string{box, "gw1"} {
+		s := clinics(t, 1, 3, 2, 2, "gw1")
+		s.rules("c1", "any -> 192.168.7.9 tcp", "any -> any tcp")
+		s.connect("laptop1-1", "laptop1-1", 2, server, "")
+		s.view.Suspended = map[wire.Key]struct{}{s.key("laptop1-1"): {}}
+		const reset = "laptop1-1 1000"
+		if slices.Contains(s.resets(), reset) {
+			t.Errorf("%s: a suspended phone is sent a packet", server)
+		}
+		s.view.Suspended = nil
+		if told, again := s.resets(), s.resets(); !slices.Contains(told, reset) || again != nil {
+			t.Errorf("%s: on its return the gate tells %v, and then %v", server, told, again)
+		}
+	}
+}
