@@ -58,7 +58,7 @@ func (b *board) misapplied(item Item, beside func() []Item, foresee func() forec
 		return nil
 	}
 	if err := cmp.Or(b.outlastsALeaver(c, beside), b.losesARelease(c), b.missesItsHome(item, beside),
-		b.endsAPairTooSoon(item, beside), b.endsARenewal(item, beside), b.crossesInAnOldFormat(item, beside)); err != nil {
+		b.endsAPairTooSoon(item, beside), missesASeat(b.Tip.Roster, &c), b.endsARenewal(item, beside), b.crossesInAnOldFormat(item, beside)); err != nil {
 		return err
 	}
 	if len(c.Remove) > 0 || c.Seen == 0 {

@@ -63,6 +63,18 @@ func (c replacement) lostSeat(r *roster.Roster, rival savedChange) (text string,
 		rival.id.Short(), DeviceName(r, c.Replaces), c.id), true
 }
 
+// missesASeat refuses a voucher's retirement once that device has left its seat to a successor, which the log would leave seated.
+func missesASeat(r *roster.Roster, c *roster.Change) error {
+	for _, key := range c.DropVouchers {
+		heir := r.Holder(key)
+		if r.Authority().IsVoucher(heir) && !slices.Contains(c.DropVouchers, heir) && !slices.Contains(c.AddVouchers, heir) {
+			return fmt.Errorf("%w: %s has taken the seat of %s, and this would not retire it; reject this, and run 'qmesh voucher remove %s'",
+				roster.ErrOverruled, r.Label(heir), r.Label(key), heir.Short())
+		}
+	}
+	return nil
+}
+
 // outOfNowhere returns the edits that take out of Nowhere the successors that a change gives a network. MergeFormat needs none.
 func outOfNowhere(r *roster.Roster, c *roster.Change) (edits []roster.MemberEdit) {
 	if r.Format() >= roster.MergeFormat {

@@ -183,3 +183,24 @@ func TestASuccessorThatIsGivenANetworkLeavesNoNetwork(t *testing.T) {
 		t.Errorf("the successor is in %v", m.Networks)
 	}
 }
+
+func TestAVouchersRetirementIsRefusedOnceItsSuccessorHasTheSeat(t *testing.T) {
+	for _, apart := range []bool{false, true} {
+		w := newWorld(t, 9, 0)
+		site, c := w.mesh, w.replace("clinic-1-gateway", "new")
+		if apart {
+			site = site.Clone()
+		}
+		c.AddVouchers = append(c.AddVouchers, c.Add[0].Key)
+		replacement := w.propose(1, w.mesh, c)
+		id := w.propose(6, site, roster.Change{DropVouchers: c.Remove})
+		w.approve(w.mesh, replacement, 2, 3, 4, 5)
+		w.sync(site)
+		if err := w.begin(1, w.mesh).Misapplied(w.item(id)); err == nil || !strings.Contains(err.Error(), "new has taken the seat") {
+			t.Errorf("apart is %v, and its approver is told %v", apart, err)
+		}
+		if w.reject(id, 6); w.listed(id) {
+			t.Errorf("apart is %v, and it outlasts its rejection", apart)
+		}
+	}
+}

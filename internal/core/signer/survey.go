@@ -293,7 +293,7 @@ func (b *board) moot(h *held) bool {
 	}
 	c := *b.Head.Roster.Meant(h.Change)
 	c.Secret = nil
-	return changesNothing(b.Head.Roster, c)
+	return changesNothing(b.Head.Roster, c) && (h.reseat() || missesASeat(b.Head.Roster, &c) == nil)
 }
 
 // bareOrders returns the keys of the orders that no item stands for: those that came by text message, or were
