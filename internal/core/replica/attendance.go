@@ -63,7 +63,8 @@ func (r *Replica) Forgot(now clock.Time, admin wire.Key) (awaited []wire.Key, _ 
 	r.tellForgot(a.Sealers()...)
 	d := r.v.doubts(noVote)
 	awaited = d.awaited(r.ledger.Head())
-	if kept := len(a.Admins) - len(lists.Filter(d.forgot, a.IsAdmin)); len(awaited) == 0 && kept >= a.K && !d.allSaved() {
+	unable := lists.SortedSet(slices.Concat(d.forgot, r.ledger.Convicted()))
+	if able := len(a.Admins) - len(lists.Filter(unable, a.IsAdmin)); len(awaited) == 0 && able >= a.K && !d.allSaved() {
 		return nil, errInDoubt
 	}
 	return awaited, nil

@@ -504,3 +504,19 @@ func TestARecoveredAdminMayHaveCompletedAWithdrawnEntry(t *testing.T) {
 		t.Error("it has forked the log")
 	}
 }
+
+func TestARecoveryAwaitsNoQuorumThatNeedsAConvict(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g, admins := m.start(gateway(1)), m.org.Admins
+	g.restore(g.disk.Backup())
+	for _, name := range []string{"one", "other"} {
+		g.voteInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer(name))), g.time().Wall.Add(-time.Hour), admins[0])
+	}
+	g.attendedBy(admins[:5]...)
+	for _, admin := range admins[5:8] {
+		_, _ = g.Forgot(g.time(), admin.Public())
+	}
+	if awaited, err := g.Forgot(g.time(), admins[8].Public()); len(awaited) > 0 || err != nil {
+		t.Errorf("only four admins can sign, and it awaits %d: %v", len(awaited), err)
+	}
+}

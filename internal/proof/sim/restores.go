@@ -41,10 +41,10 @@ func (w *world) restoreVouchers() {
 }
 
 // attend answers a restored voucher's challenge, with the votes from before a sitting.
-// In other storms than those of restores, only one of two vouchers may need that, and gets it in the calm.
+// In other storms than those of restores, only a sole voucher or one of two may need that, and gets it in the calm.
 func (a *admin) attend(at *node) {
 	w := a.w
-	if !at.usable() || !w.Restores && (w.net.stormy || len(at.view.Roster.Authority().Sealers()) != 2) {
+	if !at.usable() || !w.Restores && (w.net.stormy || len(at.view.Roster.Authority().Sealers()) > 2) {
 		return
 	}
 	challenge, _ := at.r.Challenge()
