@@ -171,22 +171,35 @@ func TestALaptopThatMissedHalfAHandoverAndManyRemovalsGoesOnGuarding(t *testing.
 
 func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing.T) {
 	routes := []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
-	for story, guarded := range map[string]bool{
-		"handover move":                   true,
-		"both":                            true,
-		"remove-old route move":           true,
-		"handover move remove-heir":       true,
-		"handover move pass-on":           true,
-		"handover move pass-on move-on":   true,
-		"handover move forget":            true,
-		"handover move release-heir":      false,
-		"handover release-heir move":      false,
-		"release route-stranger":          false,
-		"release move route-stranger":     false,
-		"move route release":              false,
-		"forget look release":             false,
-		"handover move look release-heir": false,
-	} {
+	moved := []string{
+		"handover move",
+		"move-old hand-stranger",
+		"move-old hand-stranger move-old-on",
+		"move-old remove-old route-stranger",
+		"handover hand-back look handover move",
+		"both",
+		"remove-old route move",
+		"handover move remove-heir",
+		"handover move pass-on",
+		"handover move pass-on move-on",
+		"handover move forget",
+	}
+	released := []string{
+		"route-stranger release move-old",
+		"route-stranger release move-old remove-old",
+		"route-stranger handover release-heir move",
+		"route-stranger handover move-old release-heir",
+		"route-third move-old release move-old-on",
+		"route-stranger handover forget look release-heir move-old",
+		"handover move release-heir",
+		"handover release-heir move",
+		"release route-stranger",
+		"release move route-stranger",
+		"move route release",
+		"forget look release",
+		"handover move look release-heir",
+	}
+	for _, story := range slices.Concat(moved, released) {
 		for _, format := range []uint64{4, 5} {
 			org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(3, 4)})
 			old, heir, stranger := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), org.Key("clinic-2-device-1")
@@ -194,6 +207,11 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 			move := roster.MemberEdit{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}
 			edits := map[string][]roster.MemberEdit{
 				"handover": {drop, take}, "move": {move}, "both": {drop, take, move}, "release": {drop}, "route": {take},
+				"move-old":       {{Key: old, Leave: move.Leave, Join: move.Join}},
+				"move-old-on":    {{Key: old, Leave: move.Join, Join: []string{"clinic-3"}}},
+				"hand-stranger":  {drop, {Key: stranger, AddRoutes: routes}},
+				"hand-back":      {{Key: heir, DropRoutes: routes}, {Key: old, AddRoutes: routes}},
+				"route-third":    {{Key: org.Key("clinic-3-device-1"), AddRoutes: routes}},
 				"pass-on":        {{Key: heir, DropRoutes: routes}, {Key: stranger, AddRoutes: routes}},
 				"move-on":        {{Key: stranger, Leave: []string{"clinic-2"}, Join: []string{"clinic-3"}}},
 				"release-heir":   {{Key: heir, DropRoutes: routes}},
@@ -218,7 +236,7 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 					apply(roster.Change{Edit: edits[step], Remove: removals[step]})
 				}
 			}
-			if l := off.look(t, org); (len(l.Claims) > 0) != guarded {
+			if l := off.look(t, org); (len(l.Claims) > 0) != slices.Contains(moved, story) {
 				t.Errorf("%s, in format %d: it claims %v and routes %v", story, format, l.Claims, l.Routes)
 			}
 		}

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"net/netip"
 	"slices"
 
 	"qmesh/internal/base/wire"
@@ -15,29 +14,59 @@ func (r *Roster) ForgottenRevisions() uint64 {
 	return r.settings.Revision - min(r.settings.Revision, uint64(len(r.settings.Precedents)))
 }
 
-// CarriedOff returns where a subnet may have gone since its gateway gave it up: with each device that has left its networks, and has had its numbers.
+// CarriedOff returns where a subnet that seems released may have gone: with each device that left its networks while it had those numbers.
 func (r *Roster) CarriedOff(v Vacancy) (trail []Vacancy) {
-	networks := v.Networks
-	for _, p := range r.settings.Precedents {
-		if slices.ContainsFunc(p.Edit, func(e MemberEdit) bool { return e.Key == v.Gateway && slices.Contains(e.DropRoutes, v.Subnet) }) {
-			trail, networks = nil, v.Networks
+	for i, p := range r.settings.Precedents {
+		if p.drops(v) { // whoever left earlier did not have it yet
+			trail = slices.DeleteFunc(trail, func(step Vacancy) bool { return step.Gateway != v.Gateway })
 		}
 		for _, e := range p.Edit {
-			left := Member{Networks: e.Leave}
-			if slices.ContainsFunc(networks, left.In) && r.hasRouted(e.Key, v.Subnet) {
-				now, _ := r.Place(e.Key) // one that is forgotten is known by its key
-				trail = append(trail, Vacancy{Subnet: v.Subnet, Gateway: e.Key, Networks: now.Networks})
-				networks = amend(networks, nil, now.Networks)
+			leaves := func(from Vacancy) bool { return slices.ContainsFunc(from.Networks, (&Member{Networks: e.Leave}).In) }
+			if !leaves(v) && !slices.ContainsFunc(trail, leaves) {
+				continue
+			}
+			if step, held := r.heldAfter(i, Vacancy{Subnet: v.Subnet, Gateway: e.Key}); held {
+				trail = append(trail, step)
 			}
 		}
 	}
 	return trail
 }
 
-// hasRouted reports whether a device routes any of a subnet, or has since the log took format 2.
-func (r *Roster) hasRouted(key wire.Key, subnet netip.Prefix) bool {
-	if m, ok := r.Member(key); ok && slices.ContainsFunc(m.Routes, subnet.Overlaps) {
-		return true
+// heldAfter reports whether a gateway had any of a subnet after one of the precedents, and fills in the networks in which it last did.
+func (r *Roster) heldAfter(precedent int, v Vacancy) (_ Vacancy, held bool) {
+	place, _ := r.Place(v.Gateway) // one that is forgotten is known by its key
+	v.Networks = place.Networks
+	if slices.ContainsFunc(place.Routes, v.Subnet.Overlaps) {
+		return v, true
 	}
-	return slices.ContainsFunc(r.Vacancies(), func(v Vacancy) bool { return v.Gateway == key && v.Subnet.Overlaps(subnet) })
+	earlier, later := r.settings.Precedents[:precedent+1], r.settings.Precedents[precedent+1:]
+	drops := func(p *Change) bool { return p.drops(v) }
+	if i := slices.IndexFunc(later, drops); i >= 0 {
+		if left := firstLeft(later[i:], v.Gateway); left != nil {
+			v.Networks = left
+		}
+		return v, true
+	}
+	vacated := slices.ContainsFunc(r.Vacancies(), func(o Vacancy) bool { return o.Gateway == v.Gateway && o.Subnet.Overlaps(v.Subnet) })
+	return v, vacated && !r.Has(v.Gateway) && !slices.ContainsFunc(earlier, drops)
+}
+
+// drops reports whether a change takes any of a subnet from its gateway.
+func (c *Change) drops(v Vacancy) bool {
+	return slices.ContainsFunc(c.Edit, func(e MemberEdit) bool {
+		return e.Key == v.Gateway && slices.ContainsFunc(e.DropRoutes, v.Subnet.Overlaps)
+	})
+}
+
+// firstLeft returns the first networks that some changes take a device out of, or nil.
+func firstLeft(changes []*Change, key wire.Key) []string {
+	for _, c := range changes {
+		for _, e := range c.Edit {
+			if e.Key == key && len(e.Leave) > 0 {
+				return e.Leave
+			}
+		}
+	}
+	return nil
 }
