@@ -52,3 +52,24 @@ func TestAReusedStandbyPassesOnAFormerClinicsKeyOnlyWithItsPhones(t *testing.T) 
 		}
 	}
 }
+
+func TestALoneGatewayThatBecomesAnotherClinicsStandbyKeepsItsRestoredKey(t *testing.T) {
+	w := newWorld(t)
+	spare := w.spare.view.Self
+	first, _ := w.first.view.Member(w.first.view.Self)
+	w.edit(roster.MemberEdit{Key: spare, DropRoutes: first.Routes})
+	w.edit(roster.MemberEdit{Key: spare, Leave: first.Networks, Join: []string{"other"}})
+	phone := roster.Member{Key: roster.PhoneKey(wire.TunnelKey{9}), Tunnel: wire.TunnelKey{9}, Name: "phone", Networks: []string{"other"}, Via: spare}
+	w.change(roster.Change{Add: []roster.Member{phone}})
+	restored, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	w.spare.keys = append(w.spare.keys, restored)
+	w.run(time.Second)
+
+	w.edit(roster.MemberEdit{Key: phone.Key, Via: w.far.view.Self})
+	w.edit(roster.MemberEdit{Key: spare, Leave: phone.Networks, Join: first.Networks})
+	w.edit(roster.MemberEdit{Key: spare, AddRoutes: first.Routes, Standby: &roster.Pairing{Gateway: first.Key, Shared: first.Shared}})
+	w.boot(w.first)
+	if w.run(time.Minute); !w.spare.seat.Report().Ready || w.first.has(restored) {
+		t.Errorf("the pair is ready: %v, and its gateway has the other clinic's key: %v", w.spare.seat.Report().Ready, w.first.has(restored))
+	}
+}

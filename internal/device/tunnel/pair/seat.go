@@ -213,6 +213,9 @@ func (s *Seat) stayIdle() {
 	if self, ok := v.Member(v.Self); ok {
 		gateway := v.Roster.Principal(self).Key
 		s.cfg.Gate.SetLeader(gateway, gateway)
+		if len(v.Roster.Phones(v.Self)) > 0 { // with none, a restored key may be meant for its next clinic
+			s.arming.keysFor(v.Roster, self)
+		}
 		if v.Leased(s.cfg.Clock.Now()) { // and not just behind with the log
 			s.arming.leave(len(self.Routes) > 0 && v.Roster.Promoted(v.Self))
 		}
