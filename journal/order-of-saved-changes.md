@@ -141,6 +141,19 @@ We took out each excuse that a rejection gave, and ran 3,000 landing seeds and 2
 | `in-order`, for a removal that any one voter had rejected | No run failed, once a quorum's rejection counted instead | Narrowed to that |
 | `in-order`, for a change whose voters in the passing quorum had all rejected it | 13 runs need this one or the last | Kept. The two worlds above look alike to those voters, and the only rule that does without it stalled one run in seven |
 
+### The last sweep
+
+These seeds failed at 0a06a1e5. No check was changed for them.
+
+| seeds | check | what the trace shows |
+|---|---|---|
+| 4508262933 | `never-lost` | [All the voters of a passed change had retired](bugs/passed-change-is-lost-once-its-voters-retire.md) |
+| 1008217004 | `in-order` | Two of its voters passed a saved change, and it was saved again behind a later one. The log has the order in which they were first saved, and so not that of the second chain |
+| 4508202423, 4508209853, 4508363284 | `lands` | A removed device saved a change with a vote that had been taken back. The admin who completed it stayed away, so these are the two worlds above |
+| 4508234211, 4508307722 | `lands` | [The advice ignores a vote at a removed device](bugs/advice-ignores-a-vote-at-a-removed-device.md) |
+| 4508313017 | `lands` | Nine changes were in the way, and `pending` names eight. It advised deciding those, but the simulated admins kept trying to pass them |
+| 4508256461 | `lands` | It lands after five commands from each admin, and four are allowed |
+
 ## An admin who hides what it lists
 
 Its opener lists a chain that has two changes the other way round, and it shows that chain when one more vote would do. The rest then refuse the opener.

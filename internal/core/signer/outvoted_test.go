@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -109,4 +110,26 @@ func TestKnownIssueASavedChangeIsPassedIfARejecterRelentedInTheDark(t *testing.T
 	}
 	w.approve(w.mesh, w.propose(1, w.mesh, w.add("second")), 2, 3, 4, 5)
 	w.expect("second", "-first")
+}
+
+// This passes while the bug shows. Retired keys could have forged such an entry.
+func TestKnownIssueAPassedChangeIsLostOnceAllItsVotersHaveRetired(t *testing.T) {
+	for _, retirees := range [][]int{{1}, {1, 2}} {
+		w := newWorld(t, 3, 0)
+		first := w.propose(2, w.mesh, w.add("first"))
+		dark := w.mesh.Clone()
+		w.reject(first, 2)
+		for _, admin := range retirees {
+			w.approve(w.mesh, w.propose(2, w.mesh, w.succeed(admin, fmt.Sprint("admin", admin+3))), 3)
+			w.routine(3, 2*admin, 3)
+		}
+		w.approve(dark, first, 1)
+		if signer.Survey(dark).Waiting[0].Stage != signer.Saved {
+			t.Fatal("it is not saved")
+		}
+		w.sync(dark)
+		if offered := len(signer.Survey(w.mesh).Waiting) > 0; offered != (len(retirees) == 1) {
+			t.Errorf("with %v retired, offered is %v", retirees, offered)
+		}
+	}
 }
