@@ -45,19 +45,16 @@ func (l *Ledger) HeardInAnyFormat(self wire.Key, keys []wire.Key, changes []wire
 	return heard
 }
 
-// recoveredMark says that a vote's admin may have cast others and forgotten them.
+// recoveredWord is the RecoveredMark of the formats before RecoveredFormat.
 // It has the form of a withdrawal by a key that is nobody's, which earlier releases pass on and ignore.
-var recoveredMark = Serial{Admin: wire.Key(wire.Digest("recovered/1", 0))}
+var recoveredWord = Serial{Admin: wire.Key(RecoveredMark)}
 
-// WithRecoveredMark returns what a vote says if its admin's record was recovered.
+// WithRecoveredMark returns what a vote of those formats says if its admin's record was recovered.
 func WithRecoveredMark(heard Heard) Heard {
-	return slices.SortedFunc(slices.Values(append(slices.Clip(heard), recoveredMark)), bySerialsAdmin)
+	return slices.SortedFunc(slices.Values(append(slices.Clip(heard), recoveredWord)), bySerialsAdmin)
 }
 
 func bySerialsAdmin(a, b Serial) int { return a.Admin.Compare(b.Admin) }
-
-// Recovered reports whether the vote bears that mark.
-func (v *Vote) Recovered() bool { return slices.Contains(v.Heard, recoveredMark) }
 
 // StandingVotes is Standing for the votes on one entry.
 func StandingVotes(votes []Vote) []Vote {

@@ -2,8 +2,10 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -30,12 +32,27 @@ func (v *Vote) Time() time.Time {
 	return time.Unix(int64(min(binary.BigEndian.Uint64(v.Denied[0][markZeros-3:]), latest)), 0).UTC()
 }
 
-// denials returns Denied without a time mark, if the entry's format has them.
+// RecoveredFormat is the first in which a vote may bear the RecoveredMark.
+const RecoveredFormat = 5
+
+// RecoveredMark, among a vote's denials, says that its admin may have cast other votes and forgotten them.
+var RecoveredMark = wire.Digest("recovered/1", 0)
+
+// Recovered reports whether the vote bears the RecoveredMark, in either form.
+func (v *Vote) Recovered() bool {
+	return has(v.Denied, RecoveredMark) || slices.Contains(v.Heard, recoveredWord)
+}
+
+// denials returns Denied without the marks that the entry's format has.
 func (v *Vote) denials(h *Header) []wire.Hash {
+	denials := v.Denied
 	if h.Format >= 2 && v.timed() {
-		return v.Denied[1:]
+		denials = denials[1:]
 	}
-	return v.Denied
+	if h.Format >= RecoveredFormat && v.Recovered() {
+		denials = lists.Without(denials, []wire.Hash{RecoveredMark})
+	}
+	return denials
 }
 
 // SignedAt returns the earliest time that the entry's votes state, or the zero time.

@@ -214,3 +214,10 @@ func TestKnownIssueOneLiarForksTheLogOnceTheVouchersAreCalledDestroyed(t *testin
 		t.Fatalf("the log no longer forks: take this out of the known issues\n%s", w)
 	}
 }
+
+// This is expected to fail. The only room for the mark is in the vote's order, which the first two releases could then not read.
+func TestKnownIssueInFormat3AVoteForARemovalHidesARecovery(t *testing.T) {
+	if removalByARecoveredKey(t, 3).Recovered() {
+		t.Fatal("the vote is now marked: take this out of the known issues")
+	}
+}

@@ -74,3 +74,22 @@ func TestVotesForOlderEntriesEndNoRecoveryThatASlowClockDated(t *testing.T) {
 		}
 	}
 }
+
+// removalByARecoveredKey returns its vote.
+func removalByARecoveredKey(t *testing.T, format uint64) *chain.Vote {
+	w := newWorldIn(t, format, 1, 1)
+	w.begin(1, w.mesh).MarkRecovered()
+	w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
+	return &w.mesh.Head().Votes[0]
+}
+
+func TestTheMarkOfARecoveryIsInNoOrderThatTheFirstReleasesMustRead(t *testing.T) {
+	if v := removalByARecoveredKey(t, 3); len(v.Heard) > 0 {
+		t.Errorf("its order names %v", v.Heard)
+	}
+	for _, format := range []uint64{4, 5} {
+		if !removalByARecoveredKey(t, format).Recovered() {
+			t.Errorf("in format %d the vote is not marked", format)
+		}
+	}
+}

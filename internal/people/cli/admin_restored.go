@@ -57,6 +57,9 @@ func (s *sitting) attending(ctx context.Context, command func() error) error {
 	if challenge == (wire.Hash{}) || s.delegated() {
 		return command()
 	}
+	if s.view.Record.Recovered() { // not every vote can say so itself
+		_, _ = s.svc.Forgot(ctx, s.key.Public()) // the voucher notes it even where it would refuse a recovery
+	}
 	earlier := s.view.OpenVotes()
 	outcome := command()
 	if outcome != nil && !errors.Is(outcome, signer.ErrUnsealed) {

@@ -20,6 +20,13 @@ func (s *Signer) MarkRecovered() { s.dateRecovery(recovery, unsureRecovery) }
 // Recovered reports whether the record bears that mark.
 func (r *Record) Recovered() bool { return r.Rejects(recovery) }
 
+// marksInHeard reports whether a vote on a child of parent has room for the mark only among the withdrawals that it names.
+// It has none if it signs an order that the first two releases must obey, since they cannot read those.
+func marksInHeard(parent *chain.Node, removes []wire.Key) bool {
+	plainOrders := parent.Header.Format < chain.CertificateFormat || parent.Mandate().Switched
+	return parent.Header.Format < chain.RecoveredFormat && (len(removes) == 0 || !plainOrders)
+}
+
 func (r *Record) recoveredAt() int64 {
 	if i := slices.IndexFunc(r.Rejected, func(no Rejection) bool { return no.ID == recovery }); i >= 0 {
 		return int64(r.Rejected[i].At)

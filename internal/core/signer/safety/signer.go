@@ -247,6 +247,9 @@ func (s *Signer) Vote(e chain.Entry) error {
 	if s.Now > 0 && c.parent.Header.Format >= 2 { // a device that reads only format 1 must be able to count the votes on the switch
 		denied = append(slices.Clip(denied), chain.TimeMark(s.Now))
 	}
+	if s.Record.Recovered() && c.parent.Header.Format >= chain.RecoveredFormat {
+		denied = append(slices.Clip(denied), chain.RecoveredMark)
+	}
 	heard := s.heard(c.parent, c.removes(), slices.Concat(c.ids, s.pardonsIn(c)))
 	v, err := chain.SignVote(s.Ledger.Scope(), s.key, e.Header, denied, heard...)
 	if err != nil {

@@ -381,7 +381,7 @@ func (s *Signer) heard(parent *chain.Node, removes []wire.Key, changes []wire.Ha
 		return nil
 	}
 	heard := s.Ledger.HeardOn(s.Self, removes, changes)
-	if s.Record.Recovered() {
+	if s.Record.Recovered() && marksInHeard(parent, removes) {
 		return chain.WithRecoveredMark(heard)
 	}
 	return heard
