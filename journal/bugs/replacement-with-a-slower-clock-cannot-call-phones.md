@@ -1,9 +1,8 @@
-# A gateway's replacement with a slower clock could not call its phones
+# A gateway's replacement with a slower clock cannot call its phones
 
 - **Found by** an independent tester (a model) of standby gateways.
 - **How it showed.** A lone gateway whose clock was an hour fast died, and was replaced with `phone restore`. An idle phone could not be reached, and one that left the Wi-Fi fell silent.
 - **Cause.** A phone ignores a call that is dated no later than the last under the same key. That date died with the gateway, and a stock phone never tells it.
-- **Fix.** While a phone is seen to be there, and has never answered this gateway, its third to sixth calls are dated 2 hours, 2 days, a year and 19 years ahead. Later calls follow the first date that it answers. This also serves a gateway that is rebuilt. A pair does not search, since its members tell each other the date.
-- **Rejected.** Dating every replacement's calls far ahead would have all its phones ignore a partner on the fifth release.
-- **Cost.** The first such phone is back 10 to 25 s after its next keepalive. If a phone's first two calls are only lost, the dates jump for no reason. Phones then ignore the calls of the fifth release, or of a pair whose machines are both new, until their tunnels are switched off and on.
-- **Tests.** `TestAReplacementCallsThePhonesOfAGatewayWhoseClockWasFast` and `TestAReplacementDatesNoCallAheadForAPhoneThatIsAway` in `internal/device/tunnel/session`.
+- **Still open.** It ends when the new clock passes that date, or the phone's tunnel is switched off and on. Dating each replacement's calls a year further ahead would mend it, but the phones would then ignore a partner on the fifth release, or a gateway that went back to it.
+- **Failed attempt.** While a phone was seen to be there, and had never answered a lone gateway, its third to sixth calls were dated 2 hours, 2 days, a year and 19 years ahead. The script then held. But a lost call looks just like an ignored one, so a 15 s fault of the uplink made the dates jump with every clock right. A new tester then showed idle phones out of reach after that gateway was restored from a backup, or was given a standby. That needs no wrong clock and can last for years, so it was undone.
+- **Test.** `e2e/known/testdata/gateway/replacement-with-a-slower-clock-cannot-call-phones.py`.

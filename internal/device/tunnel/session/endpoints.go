@@ -18,14 +18,6 @@ type endpoints struct {
 	phones map[wire.Key]fence.Endpoint
 }
 
-// has reports whether a phone has ever answered a call.
-func (w *endpoints) has(phone wire.Key) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	_, ok := w.phones[phone]
-	return ok
-}
-
 func (p *Peer) saveEndpoint(at packet.Remote) {
 	t := p.table
 	w, now := &t.endpoints, fence.Endpoint{Via: at.Key, Addr: at.Addr, Identity: slices.Index(t.identities(), p.identity)}

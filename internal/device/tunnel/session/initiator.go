@@ -91,7 +91,7 @@ func (p *Peer) initiate(now time.Duration, limit int32) {
 	a := &initiating{index: t.peers.newIndex(p), began: now}
 	p.initiating, p.stamp = a, wg.NextStamp(p.stamp)
 	if p.phone {
-		p.stamp = p.callStamp(now)
+		p.stamp = t.cfg.Stamps.Next()
 	}
 	var message []byte
 	a.Initiator, message = p.identity.Initiate(p.tunnel, a.index, p.stamp, wg.HardwareAES && !p.phone)

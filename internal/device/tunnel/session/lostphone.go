@@ -42,7 +42,6 @@ func (p *Peer) callAt(at packet.Remote, identity int) {
 	l := p.table.cfg.Layout()
 	gateway, ok := l.Roster.Member(l.Principal)
 	p.act(func(now time.Duration) {
-		p.noteLife(now)
 		if ok && len(gateway.Shared) > 0 && at.Addr.Addr().IsPrivate() && !roam.Relayed(at) {
 			defer p.hurry(now)
 		}

@@ -70,7 +70,6 @@ type Peer struct {
 	nextInvite time.Duration
 	probing
 	roaming
-	dating
 	// identity is the key that it knows us by: for a phone, perhaps that of a gateway that this one replaced.
 	identity *wg.Identity
 	jar      wg.Jar

@@ -103,7 +103,7 @@ func (t *Table) consumePhoneInitiation(id *wg.Identity, b *bare) (refusal wire.R
 			return
 		}
 		p.stopInitiating()
-		p.identity, p.ignored = id, 0
+		p.identity = id
 		p.remote.Store(&b.from)
 		p.transmit(p.respond(r, [32]byte{}, 0, now))
 	})
@@ -123,7 +123,6 @@ func (t *Table) consumePhoneResponse(id *wg.Identity, b *bare) wire.Refusal {
 		refusal = wire.ErrForged
 		if keys, ok := cmp.Or(p.initiating.others[id], p.initiating.Initiator).Finish(b.message, [32]byte{}); ok {
 			refusal, p.identity = "", id
-			t.cfg.Stamps.Answered(p.stamp)
 			p.settle(now)
 			p.remote.Store(&b.from)
 			p.saveEndpoint(b.from)

@@ -106,13 +106,8 @@ func restartBesideAnIdlePhone(t *testing.T, meanwhile func(*Stock)) {
 
 // replaceGateway leaves an idle phone on a session of a gateway that another has replaced. The replacement has only the old one's key.
 func replaceGateway(t *testing.T, gatewayCalls bool) *Stock {
-	return replaceFastGateway(t, gatewayCalls, 0)
-}
-
-func replaceFastGateway(t *testing.T, gatewayCalls bool, fast time.Duration) *Stock {
 	former := chaintest.TunnelKey(1, "old")
 	s := NewStock(t, former)
-	s.Gateway.Sessions().Stamps().Pass(time.Now().Add(fast))
 	if s.SendUp(time.Second); gatewayCalls {
 		time.Sleep(10 * time.Minute)
 	}
@@ -354,34 +349,4 @@ func TestACallForAPairReplacesOneThatHasGoneUnanswered(t *testing.T) {
 			t.Errorf("the gateway has made %d calls", calls)
 		}
 	})
-}
-
-func TestAReplacementCallsThePhonesOfAGatewayWhoseClockWasFast(t *testing.T) {
-	const day = 24 * time.Hour
-	for _, fast := range []time.Duration{time.Hour, day, 3000 * day} {
-		Simulate(t, func(t *testing.T) {
-			s := replaceFastGateway(t, true, fast)
-			if time.Sleep(55 * time.Second); !s.SendDown(time.Second) {
-				t.Errorf("%v fast: the phone is not back", fast)
-			}
-			if ahead := time.Until(time.Unix(s.Gateway.Sessions().Stamps().Ceiling(), 0)); ahead < fast-2*time.Minute || ahead > 3*fast {
-				t.Errorf("%v fast: later calls are dated %v ahead", fast, ahead)
-			}
-		})
-	}
-}
-
-func TestAReplacementDatesNoCallAheadForAPhoneThatIsAway(t *testing.T) {
-	for away := 5 * time.Second; away < 80*time.Second; away += 5 * time.Second {
-		Simulate(t, func(t *testing.T) {
-			s := NewStock(t, chaintest.TunnelKey(1, "old"))
-			s.SendUp(10 * time.Minute)
-			s.Gateway.Phone.Store(new(Stock))
-			s.SendDown(away)
-			s.Gateway.Phone.Store(s)
-			if time.Sleep(6 * time.Second); !s.SendDown(time.Second) || s.Gateway.Sessions().Stamps().Ceiling() > time.Now().Unix()+10 {
-				t.Errorf("away for %v: it is out of reach, or the calls are dated ahead", away)
-			}
-		})
-	}
 }

@@ -54,7 +54,6 @@ func (w way) onLAN() bool { return w.By == wire.Key{} }
 func (t *Table) Sighted(m *roster.Member, s roam.Sighting) (home bool) {
 	p := t.Peer(m)
 	p.act(func(now time.Duration) {
-		p.noteLife(now)
 		last := p.noteWay(way{Sighting: s, sighted: now})
 		p.remote.CompareAndSwap(nil, &s.At)
 		moved := last.Sighting != s || !last.home && now-last.sighted >= overdue

@@ -81,7 +81,6 @@ func (p *Peer) expireTimers(now time.Duration) {
 	case a == nil:
 	case now >= a.ends:
 		p.blamePath(false)
-		p.ignored++
 		if p.stopInitiating(); now-p.used.get() < giveUpAfter {
 			p.initiate(now, maxUnanswered)
 		}

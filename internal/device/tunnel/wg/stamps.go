@@ -32,37 +32,18 @@ func stampAt(t time.Time) Stamp {
 	return Stamp(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(t.Unix()+unixEpoch)), uint32(t.Nanosecond())))
 }
 
-func timeOf(s Stamp) time.Time {
-	return time.Unix(int64(binary.BigEndian.Uint64(s[:]))-unixEpoch, int64(binary.BigEndian.Uint32(s[8:])))
-}
-
 // Next returns a stamp for one call.
 func (s *Stamps) Next() Stamp {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pass(time.Now().Truncate(time.Millisecond))
 	// A phone compares every bit, so the smallest step will do, and many calls leave the stamps no further ahead.
-	next := timeOf(s.last).Add(time.Microsecond)
+	next := time.Unix(int64(binary.BigEndian.Uint64(s.last[:]))-unixEpoch, int64(binary.BigEndian.Uint32(s.last[8:]))).Add(time.Microsecond)
 	s.last = stampAt(next)
 	if next.Unix() >= s.ceiling {
 		s.raise(next.Unix() + headroom)
 	}
 	return s.last
-}
-
-// Try is Next, but at least some way ahead of the clock. Later stamps follow it only once it is Answered.
-func (s *Stamps) Try(lead time.Duration) Stamp {
-	ahead, next := stampAt(time.Now().Add(lead).Truncate(time.Millisecond)), s.Next()
-	if ahead.After(next) {
-		return ahead
-	}
-	return next
-}
-
-// Answered takes the stamp of a call that a phone has accepted.
-func (s *Stamps) Answered(stamp Stamp) {
-	s.Pass(timeOf(stamp))
-	s.Raise(timeOf(stamp).Unix() + 1)
 }
 
 // Ceiling returns a time, in Unix seconds, that is later than every stamp so far.
