@@ -17,6 +17,7 @@ A verdict comes from reading, unless it gives a run's result. The runs were made
 | 69d9ca2e, since that release | A lost site may put 5,200 entries in its NAT, not 2,000 | It is the cost of finding a lone way by TCP in 30 s, which outranks the budget |
 | since that release, by a second reviewer | The kernel's test of an outage allows 780 router entries, not 460, and a site 1,400 looks a minute, not 210 | The same cost |
 | ea178a53, since that release, by a second reviewer | After a reboot with a sound battery, a timed rule may start 61 minutes late, not 2 s | An uncertain date must open nothing, and the time off is known only by the machine's own clock |
+| 63e1fd5b, since that release, by a second reviewer | After any storm, the admins attend a restored sole voucher. Seeds 8219597 and 8233967 failed without that | It is the runbook's step, and the cost of [the rule for restores](unproven-disks.md). A restored device that becomes the only voucher needs it too |
 | da19de4f, 02455aa3 | A silent hub may be tried 500 times a second, not 33 | Finding one way among 15,000 members in 30 s needs that rate. No test has a thin hub return under it |
 | 67391cdf | A rule that failed `hubs-stall` holds only above 15,000 members | No such scenario runs at that size |
 | a6989c39, 56396a16 | `relay-dies`, `new-address-and-443` and `hubs-die-at-peak` are out of CI | About one simulated run in 60 missed its 3 s. Not run again |
