@@ -30,8 +30,8 @@ type standing struct {
 	strandedAt time.Duration
 	// lost is set while too few hubs are in reach to be sure that this is the main part of the mesh.
 	lost bool
-	// touchedAt is when it was last in touch with that part.
-	touchedAt time.Duration
+	// touchedAt is when it was last sure to be in touch with that part. Since an outage, it is in doubt until sureAt.
+	touchedAt, sureAt time.Duration
 }
 
 // Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
@@ -43,6 +43,17 @@ func (n *Node) Unheard(now time.Duration) time.Duration {
 }
 
 func (n *Node) inTouch() bool { return !n.lost || slices.ContainsFunc(n.far, n.sound) }
+
+// noteTouch ends an outage on a hub's word, or once it has seemed over for a Pass. A device that chooses
+// its sources afresh, as after a move, lacks none for a moment, and tells its neighbours that it is not lost.
+func (n *Node) noteTouch() {
+	switch {
+	case !n.inTouch():
+		n.sureAt = n.now + timing.Pass
+	case n.now >= n.sureAt, slices.ContainsFunc(n.far, n.sound):
+		n.touchedAt = n.now
+	}
+}
 
 // findingOut reports whether this device is no voucher, has only just started or moved, and has yet to hear from those that it goes by.
 func (n *Node) findingOut() bool {
@@ -62,9 +73,7 @@ func (n *Node) lately(p *peer) bool { return p.answering() && n.now-p.heard < 2*
 
 // judge works out the device's footing, whether it is lost, and from those its search.
 func (n *Node) judge() {
-	if n.inTouch() {
-		n.touchedAt = n.now
-	}
+	n.noteTouch()
 	n.setFooting(n.findFooting())
 	n.setLost(n.findLost())
 	n.setSilentHubs(n.findSilentHubs())
