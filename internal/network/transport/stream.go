@@ -90,7 +90,7 @@ func (s *stream) next(b []byte) []byte {
 	defer s.mu.Unlock()
 	now := time.Now()
 	limit, open := s.pace.limit(now), s.window.isOpen(now)
-	b = s.window.appendTally(b)
+	b = s.window.appendTally(b, now)
 	for i := range s.lanes {
 		for len(b) < limit && (open || packet.Lane(i) != packet.DataLane) {
 			f, ok := s.lanes[i].pop()
@@ -155,20 +155,22 @@ func (s *stream) read(deliver func(data []byte, segment int)) {
 	}
 }
 
-// take is deliverFrames, but for the tallies. Those are shorter than any packet, so they end a run.
+// take is deliverFrames, but for the tallies. One ends its run, unless that is of packets of its size.
 func (s *stream) take(data []byte, deliver func(data []byte, segment int)) (rest []byte, ok bool) {
 	rest, ok = deliverFrames(data, func(run []byte, segment int) {
-		for len(run) > 0 {
-			last := (len(run) - 1) / segment * segment
-			if !isTally(run[last:]) {
-				deliver(run, segment)
-				return
+		if segment != tallySize && len(run)%segment != tallySize {
+			deliver(run, segment)
+			return
+		}
+		for one := range slices.Chunk(run, segment) {
+			if !isTally(one) {
+				deliver(one, len(one))
+				continue
 			}
 			s.mu.Lock()
-			s.window.takeTally(time.Now(), run[last:])
+			s.window.takeTally(time.Now(), one)
 			s.mu.Unlock()
 			signal(s.ready)
-			run = run[:last]
 		}
 	})
 	s.mu.Lock()

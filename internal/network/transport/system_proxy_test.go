@@ -129,26 +129,42 @@ func TestAProxyIsAskedByANameOnlyWhileThatLeadsToTheAddress(t *testing.T) {
 	}
 }
 
-func TestAProxyThatCannotFindANameIsAskedForTheAddress(t *testing.T) {
-	t.Parallel()
+// dialDeadName dials a hub through a proxy that passes its address, and gives some reply to its name.
+func dialDeadName(ctx context.Context, toName string) error {
 	hub := netip.MustParseAddrPort("192.0.2.1:443")
 	p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
-	_, _ = p.resolve(t.Context(), "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{hub.Addr()}, nil })
+	_, _ = p.resolve(ctx, "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{hub.Addr()}, nil })
+	_, err := p.dial(ctx, hub, func(context.Context, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			reply := toName
+			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Host == hub.String() {
+				reply = "HTTP/1.1 200 OK\r\n\r\n"
+			}
+			_, _ = io.WriteString(far, reply)
+		}()
+		return near, nil
+	})
+	return err
+}
+
+func TestAProxyThatCannotFindANameIsAskedForTheAddress(t *testing.T) {
+	t.Parallel()
 	for status, want := range map[string]bool{"503": true, "404": true, "403": true, "407": false} {
-		_, err := p.dial(t.Context(), hub, func(context.Context, string) (net.Conn, error) {
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				reply := status
-				if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Host == hub.String() {
-					reply = "200"
-				}
-				_, _ = io.WriteString(far, "HTTP/1.1 "+reply+" \r\n\r\n")
-			}()
-			return near, nil
-		})
-		if (err == nil) != want {
+		if err := dialDeadName(t.Context(), "HTTP/1.1 "+status+" No\r\n\r\n"); (err == nil) != want {
 			t.Errorf("after a %s for the name: %v", status, err)
 		}
 	}
+}
+
+// This passes while the bug shows. The proxy takes longer than the whole dial to find that the name is dead.
+func TestKnownIssueAProxyThatIsSlowToRefuseANameIsNotAskedForTheAddress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), timing.Dial)
+		defer cancel()
+		if dialDeadName(ctx, "") == nil {
+			t.Error("it connected")
+		}
+	})
 }

@@ -29,42 +29,97 @@ func (w *proxiedWay) tick(deliver func(run []byte, segment int)) {
 	w.inFlight = w.inFlight[1:]
 }
 
+// A proxiedLink carries a flow of packets there, and tallies back.
+type proxiedLink struct {
+	t           *testing.T
+	there, back *proxiedWay
+}
+
+// video is the packets in a tick that make about 5 Mbit/s.
+const video = 6
+
+func perTick(kbit int) int { return kbit * 125 / int(time.Second/proxyTick) }
+
+func openProxiedLink(t *testing.T, kbit int, delay time.Duration, upload bool) proxiedLink {
+	sender, receiver := &stream{window: newWindow(upload)}, &stream{window: newWindow(!upload)}
+	way := func(from, to *stream) *proxiedWay {
+		return &proxiedWay{from: from, to: to, perTick: perTick(kbit), inFlight: make([][]byte, delay/proxyTick)}
+	}
+	l := proxiedLink{t, way(sender, receiver), way(receiver, sender)}
+	l.pass(3*delay, 0) // as the dialler proves its key
+	return l
+}
+
+// pass offers some packets in each tick. It returns the rate that arrived, and whether an order did.
+func (l proxiedLink) pass(span time.Duration, packets int) (kbit int, heard bool) {
+	carried := 0
+	for range span / proxyTick {
+		for range packets {
+			l.there.from.send([][]byte{slices.Repeat([]byte{tunnelData}, 1000)})
+		}
+		l.there.tick(func(run []byte, _ int) { carried, heard = carried+len(run), heard || slices.Contains(run, wanted) })
+		l.back.tick(func([]byte, int) { l.t.Error("a tally was delivered as a packet") })
+		time.Sleep(proxyTick)
+	}
+	return carried / 125 / int(span/time.Second), heard
+}
+
+func (l proxiedLink) sendOrder() {
+	l.there.from.send([][]byte{sealedBy(Regular{}, packet.OrderLane, 500, wanted)})
+}
+
 func TestAnOrderDoesNotWaitBehindWhatAProxyHasBuffered(t *testing.T) {
 	t.Parallel()
-	const offered = 6 // packets in a tick, or about 5 Mbit/s
 	for _, c := range []struct {
-		kbit   int
-		delay  time.Duration
-		upload bool
-	}{{128, 50 * time.Millisecond, false}, {128, 50 * time.Millisecond, true}, {4000, 350 * time.Millisecond, false}} {
+		kbit int
+		// The way back has a queue as well, once the connection is open.
+		delay, queue time.Duration
+		upload       bool
+	}{
+		{kbit: 128, delay: 50 * time.Millisecond},
+		{kbit: 128, delay: 50 * time.Millisecond, upload: true},
+		{kbit: 128, delay: 50 * time.Millisecond, queue: 3 * time.Second},
+		{kbit: 1000, delay: 50 * time.Millisecond, queue: 3 * time.Second},
+		{kbit: 4000, delay: 350 * time.Millisecond},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			sender, receiver := &stream{window: newWindow(c.upload)}, &stream{window: newWindow(!c.upload)}
-			way := func(from, to *stream) *proxiedWay {
-				return &proxiedWay{from: from, to: to, perTick: c.kbit * 125 / int(time.Second/proxyTick), inFlight: make([][]byte, c.delay/proxyTick)}
-			}
-			there, back, carried, heard := way(sender, receiver), way(receiver, sender), 0, false
-			pass := func(span time.Duration, packets int) {
-				for range span / proxyTick {
-					for range packets {
-						sender.send([][]byte{slices.Repeat([]byte{tunnelData}, 1000)})
-					}
-					there.tick(func(run []byte, _ int) {
-						carried, heard = carried+len(run), heard || slices.Contains(run, wanted)
-					})
-					back.tick(func([]byte, int) { t.Error("a tally was delivered as a packet") })
-					time.Sleep(proxyTick)
-				}
-			}
-			pass(3*c.delay, 0) // as the dialler proves its key
-			pass(15*time.Second, offered)
-			carried = 0
-			sender.send([][]byte{sealedBy(Regular{}, packet.OrderLane, 500, wanted)})
-			pass(5*time.Second, offered)
-			if kbit := carried / 125 / 5; !heard || kbit < c.kbit*9/10 {
+			l := openProxiedLink(t, c.kbit, c.delay, c.upload)
+			l.back.inFlight = append(l.back.inFlight, make([][]byte, c.queue/proxyTick)...)
+			l.pass(15*time.Second, video)
+			l.sendOrder()
+			if kbit, heard := l.pass(5*time.Second, video); !heard || kbit < c.kbit*9/10 {
 				t.Errorf("%+v: the order came in 5 s: %t, and the link carried %d kbit/s", c, heard, kbit)
 			}
 		})
 	}
+}
+
+// This passes while the bug shows. The proxy already holds 2 s of the fast link's data when the link slows.
+func TestKnownIssueAnOrderWaitsInAProxyWhenItsLinkCollapses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := openProxiedLink(t, 50_000, 50*time.Millisecond, false)
+		l.pass(10*time.Second, video)
+		l.there.perTick = perTick(64)
+		l.pass(3*time.Second, video)
+		l.sendOrder()
+		if _, heard := l.pass(30*time.Second, video); heard {
+			t.Error("the order came in time")
+		}
+	})
+}
+
+// This passes while the bug shows. The way back stands still, as while TCP repeats what a full modem has dropped.
+func TestKnownIssueStalledTalliesHoldBackAProxiedDownload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := openProxiedLink(t, 20_000, 50*time.Millisecond, false)
+		before, _ := l.pass(10*time.Second, 1)
+		l.back.perTick = 0
+		if after, _ := l.pass(6*time.Second, 1); after > before/2 {
+			t.Errorf("%d of %d kbit/s still arrive", after, before)
+		}
+	})
 }
 
 func TestAFarEndThatSendsNoTalliesGetsOneAndAllTheData(t *testing.T) {
