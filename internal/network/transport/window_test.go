@@ -61,7 +61,7 @@ func (l proxiedLink) pass(span time.Duration, packets int) (kbit int, heard bool
 		l.back.tick(func([]byte, int) { l.t.Error("a tally was delivered as a packet") })
 		time.Sleep(proxyTick)
 	}
-	return carried / 125 / int(span/time.Second), heard
+	return carried * 8 / int(span.Milliseconds()), heard
 }
 
 func (l proxiedLink) sendOrder() {
