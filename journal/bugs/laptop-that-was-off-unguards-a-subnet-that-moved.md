@@ -7,5 +7,5 @@
 - **First attempt.** It followed any leaver that had ever had the numbers, and ignored all moves before the handover. A new tester showed a laptop losing its own released LAN once the old gateway had gone to a clinic with the same numbers, and a leak if the move came first.
 - **Rejected.** Guarding any new route with the same numbers needs no precedents. But once the admins had corrected a route that was put on the wrong clinic, every computer that was off that night would lose its own LAN.
 - **Cost.** A device that misses a release, and about 225 changes that take something away or set something, keeps the subnet as a former clinic's. So does one that misses a release, after which one of its clinic's machines moves away and is given the same numbers there. Each device that guards a subnet saves its fence once more for every 32 such changes, and for each while a bulk edit is crowding older precedents out.
-- **What is left.** A log in format 1 has no precedents.
+- **What is left.** A log in format 1 has no precedents. And none records a join, so a subnet is not followed if its gateway moved, and then handed it to a device that shares only one of that gateway's second networks.
 - **Test.** `TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased` in `internal/core/policy`.

@@ -186,6 +186,7 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 	}
 	released := []string{
 		"route-stranger release move-old",
+		"route-third move-old release old-joins",
 		"route-stranger release move-old remove-old",
 		"route-stranger handover release-heir move",
 		"route-stranger handover move-old release-heir",
@@ -212,6 +213,7 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 				"hand-stranger":  {drop, {Key: stranger, AddRoutes: routes}},
 				"hand-back":      {{Key: heir, DropRoutes: routes}, {Key: old, AddRoutes: routes}},
 				"route-third":    {{Key: org.Key("clinic-3-device-1"), AddRoutes: routes}},
+				"old-joins":      {{Key: old, Join: []string{"clinic-3"}}},
 				"pass-on":        {{Key: heir, DropRoutes: routes}, {Key: stranger, AddRoutes: routes}},
 				"move-on":        {{Key: stranger, Leave: []string{"clinic-2"}, Join: []string{"clinic-3"}}},
 				"release-heir":   {{Key: heir, DropRoutes: routes}},

@@ -30,3 +30,20 @@ func TestKnownIssueALaptopThatWasOffLosesASubnetThatMovedInFormat1(t *testing.T)
 		t.Error("the bug is gone")
 	}
 }
+
+// This is expected to fail too. The log does not say whether the gateway joined its second network before it gave the subnet up.
+func TestKnownIssueALaptopThatWasOffLosesASubnetThatMovedToASecondNetwork(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(3, 4)})
+	old, heir, routes := org.Key("clinic-1-device-3"), org.Key("clinic-3-device-2"), []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	edit := func(edits ...roster.MemberEdit) {
+		org.Append(org.Change(roster.Change{Seen: org.Head.Roster.Revision(), Edit: edits}))
+	}
+	edit(roster.MemberEdit{Key: old, AddRoutes: routes})
+	var off laptop
+	before := off.look(t, org)
+	edit(roster.MemberEdit{Key: old, Leave: []string{"clinic-1"}, Join: []string{"clinic-2", "clinic-3"}})
+	edit(roster.MemberEdit{Key: old, DropRoutes: routes}, roster.MemberEdit{Key: heir, AddRoutes: routes})
+	if len(off.look(t, org).Claims) == len(before.Claims) {
+		t.Error("the bug is gone")
+	}
+}

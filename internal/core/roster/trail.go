@@ -45,6 +45,8 @@ func (r *Roster) heldAfter(precedent int, v Vacancy) (_ Vacancy, held bool) {
 	if i := slices.IndexFunc(later, drops); i >= 0 {
 		if left := firstLeft(later[i:], v.Gateway); left != nil {
 			v.Networks = left
+		} else if len(v.Networks) > 1 { // it may have joined any but its home network since
+			v.Networks = v.Networks[:1]
 		}
 		return v, true
 	}
