@@ -174,6 +174,7 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 	moved := []string{
 		"handover move",
 		"move-old hand-stranger",
+		"move-old old-joins hand-stranger old-leaves",
 		"move-old hand-stranger move-old-on",
 		"move-old remove-old route-stranger",
 		"handover hand-back look handover move",
@@ -214,6 +215,7 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 				"hand-back":      {{Key: heir, DropRoutes: routes}, {Key: old, AddRoutes: routes}},
 				"route-third":    {{Key: org.Key("clinic-3-device-1"), AddRoutes: routes}},
 				"old-joins":      {{Key: old, Join: []string{"clinic-3"}}},
+				"old-leaves":     {{Key: old, Leave: []string{"clinic-3"}}},
 				"pass-on":        {{Key: heir, DropRoutes: routes}, {Key: stranger, AddRoutes: routes}},
 				"move-on":        {{Key: stranger, Leave: []string{"clinic-2"}, Join: []string{"clinic-3"}}},
 				"release-heir":   {{Key: heir, DropRoutes: routes}},

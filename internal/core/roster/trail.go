@@ -1,10 +1,6 @@
 package roster
 
-import (
-	"slices"
-
-	"qmesh/internal/base/wire"
-)
+import "slices"
 
 // The log shows a subnet as released by a gateway that has handed it on. If the heir then moves to another network, it looks
 // like any clinic's gateway with the same numbers. Only the precedents tell the two apart.
@@ -43,7 +39,7 @@ func (r *Roster) heldAfter(precedent int, v Vacancy) (_ Vacancy, held bool) {
 	earlier, later := r.settings.Precedents[:precedent+1], r.settings.Precedents[precedent+1:]
 	drops := func(p *Change) bool { return p.drops(v) }
 	if i := slices.IndexFunc(later, drops); i >= 0 {
-		if left := firstLeft(later[i:], v.Gateway); left != nil {
+		if left := r.firstLeft(later[i:], v); left != nil {
 			v.Networks = left
 		} else if len(v.Networks) > 1 { // it may have joined any but its home network since
 			v.Networks = v.Networks[:1]
@@ -61,11 +57,12 @@ func (c *Change) drops(v Vacancy) bool {
 	})
 }
 
-// firstLeft returns the first networks that some changes take a device out of, or nil.
-func firstLeft(changes []*Change, key wire.Key) []string {
+// firstLeft returns the first networks that some changes take a gateway out of, or nil. It passes over those whose aliases show that they never had the subnet.
+func (r *Roster) firstLeft(changes []*Change, v Vacancy) []string {
 	for _, c := range changes {
 		for _, e := range c.Edit {
-			if e.Key == key && len(e.Leave) > 0 {
+			had := func(a Alias) bool { return a.Subnet.Overlaps(v.Subnet) && slices.Contains(e.Leave, a.Network) }
+			if e.Key == v.Gateway && slices.ContainsFunc(r.Aliases(), had) {
 				return e.Leave
 			}
 		}
