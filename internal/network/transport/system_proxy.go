@@ -131,7 +131,8 @@ func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc)
 	}
 	conn, err := dialThrough(ctx, proxy, target, addr, dial)
 	status, refused := errors.AsType[proxyRefusal](err)
-	if refused && status != http.StatusProxyAuthRequired && target != addr.String() && !p.standsIn(addr.Addr()) {
+	forbidden := status == http.StatusForbidden || status == http.StatusProxyAuthRequired
+	if refused && !forbidden && target != addr.String() && !p.standsIn(addr.Addr()) {
 		// The name may be out of use, or unknown to the proxy.
 		if conn, err := dialThrough(ctx, proxy, addr.String(), addr, dial); err == nil {
 			return conn, nil
