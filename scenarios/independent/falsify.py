@@ -55,8 +55,9 @@ def answer_all(events):
 
 
 def shorten_export(events):
-    before, during, _ = (c for c in commands(events, "log") if c["args"][-1].endswith(".qmesh"))
-    during["stdout"] = before["stdout"]
+    """The second export may come before any new entry, so this spoils the third."""
+    before, _, after = (c for c in commands(events, "log") if c["args"][-1].endswith(".qmesh"))
+    after["stdout"] = before["stdout"]
 
 
 def misreport(events, flag, old, new):
