@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model) of concurrent changes, in a unit test.
 - **How it showed.** A `route add` and a `route remove` waited together. The pair kept its standby only if the addition landed first.
 - **Cause.** A gateway with no subnet has no standby, and a later subnet does not bring one back.
-- **Fix.** The tools refuse the removal while it could land ahead of the addition. That holds in every format.
-- **Cost.** The admins reject the removal, and propose it again. One that has its quorum before anyone hears of the addition still ends the pair, as its prompt warned.
+- **Fix.** The tools refuse to approve the removal until the addition is saved. That holds in every format.
+- **Cost.** The removal takes a second round. If it is ahead in the queue, the admins reject it and propose it again. One that has its quorum before anyone hears of the addition still ends the pair, as its prompt warned.
 - **Test.** `TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby`.
-- **Tried.** Going by the order in `pending` failed for rivals, which land in the order in which they were made. Having the log bring the standby back was ruled out on paper, since that undoes an approved restriction.
+- **Tried.** Going by the order in `pending` failed for rivals, which land in the order in which they were made. A retester (a model) then showed that an approved removal can pass an addition that is ahead of it. Having the log bring the standby back was ruled out on paper, since that undoes an approved restriction.

@@ -31,9 +31,15 @@ func TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby(t *testing.T) {
 			if way.apart {
 				desk = w.mesh.Clone()
 			}
-			w.propose(1, w.mesh, pair[0])
-			w.propose(2, desk, pair[1])
+			first := w.propose(1, w.mesh, pair[0])
+			removal := w.propose(2, desk, pair[1])
+			if way.dropFirst {
+				removal = first
+			}
 			w.sync(desk)
+			if w.begin(3, w.mesh).Misapplied(w.item(removal)) == nil {
+				t.Errorf("in format %d, %+v: the removal can be approved, and so pass the addition", format, way)
+			}
 			w.approve(w.mesh, "", 3, 4, 5, 6, 7)
 			if left := signer.Survey(w.mesh).Waiting; len(left) > 0 { // as the refusal advises
 				w.reject(left[0].ID, 1, 2, 3, 4, 5)

@@ -216,7 +216,12 @@ func (o *rollout) replace(ctx context.Context, old string, m *roster.Member) (se
 		return false, err
 	}
 	retires := func(item signer.Item) bool { return slices.Contains(item.Change().DropVouchers, place.Key) }
-	return !slices.ContainsFunc(o.view.Beside(), retires), nil
+	retirements := lists.Filter(o.view.Beside(), retires)
+	if len(retirements) > 0 && !slices.ContainsFunc(retirements, signer.Item.Settled) {
+		return false, fmt.Errorf("%w: %s would retire %.70s as a voucher, which decides whether %s gets its seat; approve or reject that first, "+
+			"and meanwhile cut a stolen device off with 'qmesh remove'", roster.ErrOverruled, retirements[0].ID, old, m.Name)
+	}
+	return len(retirements) == 0, nil
 }
 
 // clashes finds up to limit of a change's new members that the roster would not take as they are.
