@@ -125,7 +125,15 @@ In the last row an outvoted admin rejects as soon as the tool shows the change, 
 The earlier table turned such a rule down, since the backer can reject the change too, and the log then ends in the same order. That is still so, and the fault is still open there.
 What has changed is the default. The tool waits, and names the admins who may hold the change. It is passed only when each of its voters who goes ahead has taken its vote back.
 
-Option B was not built, because it gives up five commands for every uncontested change.
+Option B gives up five commands for every uncontested change. We tried its nearest small form: the proposer still drafts an entry, and nobody else votes until its changes are decided.
+Both rules got the 3,000 landing seeds from 4000500000, with no excuse for a withdrawal except a removal's.
+
+| rule | `in-order` broke | `never-lost` broke | stalled | stored seeds that failed |
+|---|---|---|---|---|
+| the kept one | 2 | 1 | 0 | 0 |
+| votes only for decided changes | 1 | 0 | 0 | 7, of which 6 never recovered |
+
+So it still reorders, and it was dropped. We did not trace those failures. The whole of B needs proposals that travel outside entries, and was not built.
 
 The kept rule has a second gap. An admin who rejected the change unsigned can relent at the dark site, and save it there. The backers still hold the rejection, and go ahead.
 Only a denial binds its admin for good, and waiting for denials is the second row. `TestKnownIssueASavedChangeIsPassedIfARejecterRelentedInTheDark` shows the gap.
