@@ -91,6 +91,7 @@ func (s *sitting) answerChallenge(ctx context.Context, challenge wire.Hash, earl
 	if err != nil {
 		return err
 	}
+	defer s.keepCheckpoint(ctx)
 	if lacked := session.Undelivered(); !lacked.Empty() {
 		if _, err := s.svc.Import(ctx, lacked.Encode()); err != nil && !errors.Is(err, wire.ErrReplayed) {
 			return err
