@@ -130,7 +130,7 @@ Both rules got the 3,000 landing seeds from 4000500000, with no excuse for a wit
 
 | rule | `in-order` broke | `never-lost` broke | stalled | stored seeds that failed |
 |---|---|---|---|---|
-| the kept one | 2 | 1 | 0 | 0 |
+| the kept one | 2 | 1 | 0 | 1 |
 | votes only for decided changes | 1 | 0 | 0 | 7, of which 6 never recovered |
 
 So it still reorders, and it was dropped. We did not trace those failures. The whole of B needs proposals that travel outside entries, and was not built.

@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -29,5 +30,36 @@ func TestFirstRulesWarnOfTheSubnetsThatTheyShut(t *testing.T) {
 		if slices.ContainsFunc(lines, warns) != shut {
 			t.Errorf("beside %s: %q", text, lines)
 		}
+	}
+}
+
+// This passes while the bug shows.
+func TestKnownIssueAThirdChangeHidesWhatTwoGiveTogether(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	rules := []roster.Rule{{From: roster.Selector{Network: "clinic-2", Tag: "x"}}}
+	r, _ := w.mesh.Roster().Apply(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Rules: &rules}}})
+	tag := []roster.Change{w.tag(laptop, "x")}
+	join := roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}}}
+	revoke := roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Revoke: rules}}}
+	if len(signer.PreviewBeside(r, tag, []roster.Change{join})) == 0 {
+		t.Fatal("the two show no gain")
+	}
+	if lines := signer.PreviewBeside(r, tag, []roster.Change{join, revoke}); len(lines) > 0 {
+		t.Errorf("the bug is gone: %q", lines)
+	}
+}
+
+// This passes while the bug shows.
+func TestKnownIssueEachPreviewAppliesEveryWaitingChange(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	work := func(waiting int) float64 {
+		var others []roster.Change
+		for i := range waiting {
+			others = append(others, roster.Change{Networks: []roster.NetworkEdit{{Name: fmt.Sprint("far-", i), Allow: []roster.Rule{{}}}}})
+		}
+		return testing.AllocsPerRun(3, func() { signer.PreviewBeside(w.mesh.Roster(), []roster.Change{w.tag(laptop, "x")}, others) })
+	}
+	if few, many := work(4), work(200); many < 5*few {
+		t.Errorf("the bug is gone: a preview makes %v allocations beside 4 changes, and %v beside 200", few, many)
 	}
 }
