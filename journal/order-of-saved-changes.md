@@ -157,6 +157,8 @@ These seeds failed at 0a06a1e5. No check was changed for them.
 |---|---|---|
 | 4508262933 | `never-lost` | [All the voters of a passed change had retired](bugs/passed-change-is-lost-once-its-voters-retire.md) |
 | 1008217004 | `in-order` | Two of its voters passed a saved change, and it was saved again behind a later one. The log has the order in which they were first saved, and so not that of the second chain |
+| 8245254 | `in-order` | Three admins proposed one removal apart. An opener carried another of those proposals than the one that was then saved, and put it behind a later change |
+| 8239167 | `recovers` | A sole admin reseated to two devices, of which one had lost its disk. They sealed neither that reseat nor a second. The cause was not traced |
 | 4508202423, 4508209853, 4508363284 | `lands` | A removed device saved a change with a vote that had been taken back. The admin who completed it stayed away, so these are the two worlds above |
 | 4508234211, 4508307722 | `lands` | [The advice ignores a vote at a removed device](bugs/advice-ignores-a-vote-at-a-removed-device.md) |
 | 4508313017 | `lands` | Nine changes were in the way, and `pending` names eight. It advised deciding those, but the simulated admins kept trying to pass them |

@@ -15,3 +15,12 @@ func TestKnownIssueAdviceIgnoresAVoteAtARemovedDevice(t *testing.T) {
 		t.Error("the bug is gone, or these seeds have other histories now")
 	}
 }
+
+// This passes while the bugs show. The journal on the order of saved changes has each history.
+func TestKnownIssueSomeStormsBreakAPromise(t *testing.T) {
+	for seed, promise := range map[uint64]Promise{8245254: InOrder, 1008217004: InOrder, 8239167: Recovers} {
+		if failure := runIn(0, seed).Failure; failure == nil || failure.Promise != promise {
+			t.Errorf("seed %d no longer breaks %s: the bug is gone, or the seed has another history now", seed, promise)
+		}
+	}
+}
