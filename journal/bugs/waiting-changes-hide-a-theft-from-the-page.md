@@ -1,7 +1,8 @@
-# Many waiting changes hide a theft from the approval page
+# Many waiting changes hide a theft from the page
 
-- **Found by** an independent retester (a model) of the admins' commands.
-- **How it showed.** With 280 small changes waiting, a theft's card had not come after 90 s. It took 3 to 6 s with 80. The fifth release takes 1.3 s with 280.
-- **Cause,** from reading and one stack dump. For each card, the desk applies every other waiting change, to see what they do together.
-- **Still open.** No fix has been tried. The cards could share that work, or a theft's card could go first.
-- **Test.** `TestKnownIssueEachPreviewAppliesEveryWaitingChange` shows the work, and not the delay.
+- **Found by** an independent tester (a model) of the fixes to the pages.
+- **How it showed.** With 280 small changes waiting, a theft's card had not come after 90 s. The fifth release took 1.3 s.
+- **Cause.** [An earlier fix](cards-misstate-what-rules-do.md) previews each card against every other change, which applies them all for each card.
+- **Fix.** A desk applies about 2,500 changes for one set of cards. Past 50 changes it checks the first that want an answer, and the next as those are answered.
+- **Cost.** The other cards say that they are not checked, and "Approve all" leaves them out. With 280 waiting it covers eight at a time.
+- **Test.** `TestALongQueueIsCheckedAFewCardsAtATime` in `internal/people/desk/wallet`. `TestKnownIssueEachPreviewAppliesEveryWaitingChange` shows the work that is left.

@@ -88,7 +88,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 	sit := s.Survey()
 	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
 	_, exceptions := s.Routine()
-	inTheWay := map[string]bool{}
+	inTheWay, together := map[string]bool{}, t.together(sit.Waiting)
 	for _, item := range sit.Waiting {
 		for _, o := range item.WaitsFor {
 			inTheWay[o.ID] = true
@@ -99,8 +99,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
 			exception = exceptions[i]
 		}
-		moves := signer.PreviewTogether(s.Saved(), []signer.Item{item}, sit.Waiting)
-		card := t.waiting(item, conflicts[item.Hash()], exception, moves)
+		card := t.waiting(item, conflicts[item.Hash()], exception, together[item.ID])
 		t.Owes = t.Owes || item.Settled() && t.owes(item)
 		if inTheWay[item.ID] {
 			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
