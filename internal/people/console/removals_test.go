@@ -26,6 +26,7 @@ type laggard struct {
 func (l *laggard) Status(ctx context.Context) (api.Status, error) {
 	s, err := l.coop.Status(ctx)
 	s.Position -= l.behind.Load()
+	s.Members = 5000 // so that the page counts three removals by itself
 	return s, err
 }
 

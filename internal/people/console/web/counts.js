@@ -2,8 +2,8 @@
 import { get } from "./data.js";
 
 const pause = 500, recountAfter = 5000, interest = 10_000;
-// A count brings a receipt from every device. This many fit a thin uplink, and leave the daemon room for those that it keeps.
-const receiptsUnasked = 30_000, mostUnasked = 500;
+// A count brings a receipt from every device. This many fit a thin uplink, and the 16,384 places in which a voucher keeps them.
+const receiptsUnasked = 16_000, mostUnasked = 500;
 
 // counts holds the last count of each removal, by its key. One that failed has only its time.
 const counts = new Map();
