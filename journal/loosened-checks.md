@@ -70,7 +70,7 @@ A [limit](../docs/reference/limits.md) stays only with an argument that no fix i
 | macOS has no guards | Building them |
 | A stolen key opens recorded control messages | Short-lived keys |
 
-The last three have no test. One case was in neither list, and now has a row and a test: a silent middlebox hides a lone way out by TCP, at the co-op's own size.
+One case was in neither list, and now has a row and a test: a silent middlebox hides a lone way out by TCP, at the co-op's own size.
 
 The rest stay. In most, two histories look the same to the device that must choose, or a stock app cannot be changed. These came from the known issues, or have the thinnest arguments:
 
@@ -82,3 +82,14 @@ The rest stay. In most, two histories look the same to the device that must choo
 | An unbound UDP server, and a suffix of one label (24c9f210) | The packet is the same as one that would leak. That commit deleted both tests |
 | An iPhone needs its tunnel toggled (d874b602) | The app keeps its endpoint. No real app has confirmed that |
 | Rivals land in either order, and a race can stop a reseat | Sound for one round of votes at 5 of 9. Nobody has shown that a second round would not help |
+
+## The last changes to checks
+
+Another independent reviewer (a model) read the changes from 0a06a1e5 to d590ef90.
+
+| what changed | verdict |
+|---|---|
+| The simulated admins attend a restored sole voucher | An easier workload, but the runbook requires that step, and no check changed |
+| The audit's planted short export is the last one, since the second can come before any new entry | Sound |
+| The tests of recovered records | Stricter |
+| Two fixed bugs' scripts, of a revoked helpdesk and of an older backup, gave way to unit tests | No test in CI plays either whole story |

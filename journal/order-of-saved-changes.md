@@ -163,6 +163,7 @@ These seeds failed at 0a06a1e5. No check was changed for them.
 | 4508234211, 4508307722 | `lands` | [The advice ignores a vote at a removed device](bugs/advice-ignores-a-vote-at-a-removed-device.md) |
 | 4508313017 | `lands` | Nine changes were in the way, and `pending` names eight. It advised deciding those, but the simulated admins kept trying to pass them |
 | 4508256461 | `lands` | It lands after five commands from each admin, and four are allowed |
+| 8259208 | `recovers` | Three admins and two lying vouchers. No new change lands, though no entry waits. Found at 3e247bca, and not traced |
 
 ## An admin who hides what it lists
 

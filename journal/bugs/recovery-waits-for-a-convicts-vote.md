@@ -5,3 +5,4 @@
 - **Cause.** It waits for the other admins to save what is in doubt, if they are a quorum. It counted the convict among them.
 - **Fix.** It counts no convict. The recovered key's votes still bear their mark.
 - **Test.** `TestARecoveryAwaitsNoQuorumThatNeedsAConvict` in `replica`.
+- **Still open.** An independent tester (a model) of the last fixes showed that with three admins, `recover` still waits for the convict. Five admins pass. No fix was tried. `e2e/known/testdata/recovery/recovery-waits-for-a-convict.py` shows it.

@@ -188,6 +188,7 @@ func TestSeedsThatOnceStalled(t *testing.T) {
 		7128126:          "an export held approvals of a change whose voters had all retired",
 		90008201:         "a decided change may have landed in history that was lost",
 		8219597:          "a restored device became the only voucher",
+		8233967:          "the only voucher was a restored one",
 		1008207436:       "a restored voucher waited for a convict's word",
 		Landing + 96:     "earlier admins judged the change in the way",
 		Landing + 156227: "an outvoted admin was shown what a lower quorum cuts off",
