@@ -56,7 +56,7 @@ Any second server could do that. A hub at least needs its key, where any Wi-Fi c
 ## The size of the code
 
 Listing the three private blocks is short, but a Wi-Fi's own narrower route [can win over them](bugs/phone-let-in-later-sends-in-the-clear.md). So the code lists as many subnets as fit, one by one, and up to 16 wider prefixes cover the rest.
-First come those that the phone may use, and then the numbers that routers come with. From `go test ./internal/device/tunnel/phone -v`:
+First come those that the phone may use, and then the numbers that routers come with. From `go test ./internal/device/gateway/phone -v`:
 
 | subnets | numbered by a plan: only covered | numbered at random: only covered |
 |---|---|---|

@@ -14,7 +14,7 @@ import (
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel/proxy"
+	"qmesh/internal/device/userspace/proxy"
 	ns "qmesh/internal/proof/netnstest"
 )
 

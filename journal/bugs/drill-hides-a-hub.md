@@ -10,4 +10,4 @@
 
 **Cost.** One more takeover after each of that gateway's outages. The hub is still out of reach while it runs but cannot lead. Both machines need this release.
 
-**Test.** `TestOnlyAHubBehindAForwardedPortTakesTheLeadBack` in `internal/device/tunnel/pair`.
+**Test.** `TestOnlyAHubBehindAForwardedPortTakesTheLeadBack` in `internal/device/gateway/pair`.

@@ -5,4 +5,4 @@
 - **Cause.** A subnet was former only if no present claim overlapped it.
 - **Fix.** It is former unless a present claim holds all of it. Releasing it opens only the parts that no present claim holds.
 - **Cost.** None.
-- **Test.** `TestAFormerSubnetIsReleasedApartFromWhatIsStillRouted` in `internal/device/tunnel/netplan`.
+- **Test.** `TestAFormerSubnetIsReleasedApartFromWhatIsStillRouted` in `internal/device/host/netplan`.

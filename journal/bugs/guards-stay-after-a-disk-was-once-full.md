@@ -5,4 +5,4 @@
 - **Cause.** The spare fence that a full disk left was never cleared, and a lifted fence has no position to beat it.
 - **Fix.** Each fence that is saved clears the spare.
 - **Cost.** One more read at each save.
-- **Test.** `TestAFenceThatIsSavedEndsTheOneThatAFullDiskLeft` in `internal/device/tunnel/fence`.
+- **Test.** `TestAFenceThatIsSavedEndsTheOneThatAFullDiskLeft` in `internal/device/host/fence`.

@@ -5,4 +5,4 @@
 - **Cause.** Yielding to the member on more LANs outranked the hub's need of the lead.
 - **Fix.** Such a hub does not yield for that.
 - **Cost.** The side LAN is out of reach until its cable is back, as with no standby.
-- **Test.** `TestAHubKeepsTheLeadWithoutALANThatHasNoSharedAddress` in `internal/device/tunnel/pair`.
+- **Test.** `TestAHubKeepsTheLeadWithoutALANThatHasNoSharedAddress` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAHubThatStandsAsideRelaysItsPairsPhones` in `internal/device/tunnel/roam`.
+**Test.** `TestAHubThatStandsAsideRelaysItsPairsPhones` in `internal/device/gateway/roam`.

@@ -5,4 +5,4 @@
 - **Cause.** A member that takes the address looks the same to itself whichever of the two was cut off.
 - **Fix.** The member that others still reached wins. Notes of connections pass both ways, and a member resets none while it may lack its partner's.
 - **Cost.** A member whose partner is silent resets no connection until it has had traffic for 2 s.
-- **Test.** `TestAnIdleMemberThatWasCutOffDoesNotTakeTheLead` in `internal/device/tunnel/pair`.
+- **Test.** `TestAnIdleMemberThatWasCutOffDoesNotTakeTheLead` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** One takeover at the lapse.
 
-**Test.** `TestALapsedPairIsLedByItsVoucher` in `internal/device/tunnel/pair`, and `TestALapsedPairPassesItsPhonesOnlyBetweenVouchers` in `internal/core/policy`.
+**Test.** `TestALapsedPairIsLedByItsVoucher` in `internal/device/gateway/pair`, and `TestALapsedPairPassesItsPhonesOnlyBetweenVouchers` in `internal/core/policy`.

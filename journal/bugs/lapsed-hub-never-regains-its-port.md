@@ -5,4 +5,4 @@
 - **Cause.** It took the lead back only with a lease, and the other vouchers could reach it only while it led.
 - **Fix.** If both members have lapsed, the hub leads. If its partner has a lease and it reaches no voucher, it leads for 45 s, once in each lapse.
 - **Cost.** At a dark clinic, that try can stop the phones and routed machines for 45 s. A lone gateway with no lease would carry nothing at all.
-- **Test.** `TestAHubWithNoLeaseLeadsSoThatVouchersCanReachIt` in `internal/device/tunnel/pair`.
+- **Test.** `TestAHubWithNoLeaseLeadsSoThatVouchersCanReachIt` in `internal/device/gateway/pair`.

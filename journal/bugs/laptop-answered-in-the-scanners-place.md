@@ -9,4 +9,4 @@
 - **Third fix.** The refusal outlasts the daemon, and Windows has it too, though only its model has run that. A machine that has left the clinic where it was proved refuses any routed address on that link. At first it did so on every link, and a new tester's server on two LANs could not call itself with one cable out.
 - **Cost.** At such a home, programs cannot call the laptop by its LAN address. The fence is saved again for each new machine that is called.
 - **What is left.** A first call by a laptop whose link has never been proved anywhere. It has the same log, addresses and history as that server, so no rule can refuse one and spare the other.
-- **Test.** `TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers` in `internal/device/tunnel/netplan`, `TestTheFiltersKeepTheGuardsPromises` in `winfw` beside it, and `TestAClashingHomeKeepsItsRouterAndResolverAndNoMore` in `e2e/guards`.
+- **Test.** `TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers` in `internal/device/host/netplan`, `TestTheFiltersKeepTheGuardsPromises` in `winfw` beside it, and `TestAClashingHomeKeepsItsRouterAndResolverAndNoMore` in `e2e/guards`.

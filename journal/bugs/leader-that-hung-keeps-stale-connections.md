@@ -5,4 +5,4 @@
 - **Cause.** A gate that carries keeps its own notes over its partner's. The woken leader's first reply came before the tick at which it stepped aside, so it dropped the notes and still acknowledged them.
 - **Fix.** A member that yields the lead asks under a new nonce, so that its partner tells it everything afresh. A partner on an earlier release does that too.
 - **Cost.** One more copy of the connections crosses the LAN at each change of leader.
-- **Test.** `TestALeaderThatHungTakesItsSuccessorsWordOnAConnection` in `internal/device/tunnel/pair`, and `TestAPairKeepsWhatALoneGatewayWouldThroughRandomFaultsAndChanges` in `e2e/gateways`.
+- **Test.** `TestALeaderThatHungTakesItsSuccessorsWordOnAConnection` in `internal/device/gateway/pair`, and `TestAPairKeepsWhatALoneGatewayWouldThroughRandomFaultsAndChanges` in `e2e/gateways`.

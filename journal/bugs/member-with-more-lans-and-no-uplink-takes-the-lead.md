@@ -5,4 +5,4 @@
 - **Cause.** A member yielded to one on more LANs, whatever that one could reach.
 - **Fix.** It does not yield for that while it reaches a hub and the partner reaches none.
 - **Cost.** None.
-- **Test.** `TestALeaderDoesNotYieldToAPartnerWithMoreLANsAndNoUplink` in `internal/device/tunnel/pair`.
+- **Test.** `TestALeaderDoesNotYieldToAPartnerWithMoreLANsAndNoUplink` in `internal/device/gateway/pair`.

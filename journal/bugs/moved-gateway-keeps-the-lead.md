@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that fix's.
 
-**Test.** `TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack` in `internal/device/tunnel/pair`.
+**Test.** `TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack` in `internal/device/gateway/pair`.

@@ -5,4 +5,4 @@
 - **Cause.** The guards and the seat follow the log apart. The guards could serve the subnet before the seat had called the machine astray.
 - **Fix.** `Seat.Astray` reads the log itself, and the guards ask it before and after they read the layout.
 - **Cost.** None.
-- **Test.** `TestANewStandbyIsAstrayBeforeItsSeatHasLookedAtTheLog` in `internal/device/tunnel/pair`.
+- **Test.** `TestANewStandbyIsAstrayBeforeItsSeatHasLookedAtTheLog` in `internal/device/gateway/pair`.

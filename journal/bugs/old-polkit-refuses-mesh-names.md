@@ -5,4 +5,4 @@
 - **Cause.** That polkit reads no JavaScript rules.
 - **Fix.** The package grants the same actions in a `.pkla` file. That polkit has not been run with it.
 - **Cost.** Two files must agree.
-- **Test.** `TestThePackageGrantsTheSameUnderOldAndNewPolkit` in `internal/device/tunnel/osdns`.
+- **Test.** `TestThePackageGrantsTheSameUnderOldAndNewPolkit` in `internal/device/host/osdns`.

@@ -5,4 +5,4 @@
 - **Cause.** The places were counted for the port, and not for each caller.
 - **Fix.** Each caller's address has 4,096 places, and 512 more of its connections may wait. A port has 512 places besides.
 - **Cost.** Further connections are reset, where they waited. Two callers together can still fill a port.
-- **Test.** `TestOneCallerCannotTakeEveryPlaceOfAPort` in `internal/device/tunnel/proxy`.
+- **Test.** `TestOneCallerCannotTakeEveryPlaceOfAPort` in `internal/device/userspace/proxy`.

@@ -10,4 +10,4 @@
 
 **Cost.** keepalived restarts when a LAN goes or returns, which pauses the others as a takeover does.
 
-**Test.** `TestADeadLANAffectsOnlyItsOwnAddress` in `internal/device/tunnel/pair`.
+**Test.** `TestADeadLANAffectsOnlyItsOwnAddress` in `internal/device/gateway/pair`.

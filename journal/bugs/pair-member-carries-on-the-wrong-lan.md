@@ -5,4 +5,4 @@
 - **Cause.** Only a standby had to prove its LAN, only while it had a partner, and only for the shared address.
 - **Fix.** Each member saves whether it is on the pair's LAN. Until it is, it takes no address, its gate closes its subnets, and it gives no proofs. A retest showed that a moved member gave one in the moment after its start, which the laptop kept. So it now gives none on its saved verdict alone while its partner may lead.
 - **Cost.** A standby that is promoted before any proof needs `qmesh failover --here`.
-- **Test.** `TestAPromotionProvesNoLAN` and `TestAGatewayThatReturnsElsewhereCarriesNothing` in `internal/device/tunnel/pair`.
+- **Test.** `TestAPromotionProvesNoLAN` and `TestAGatewayThatReturnsElsewhereCarriesNothing` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** One ARP exchange after each start. A pair's member that has not yet run this release at home has nothing to go by, and trusts its saved verdict. Between a boot and the daemon's start the guards trust it too.
 
-**Test.** `TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack` in `internal/device/tunnel/pair`.
+**Test.** `TestAMemberMovedWhileItsPartnerIsDownCarriesNothingUntilItIsBack` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPromotedGatewayFoundsANewPairWhereItCarries` in `internal/device/tunnel/pair`.
+**Test.** `TestAPromotedGatewayFoundsANewPairWhereItCarries` in `internal/device/gateway/pair`.

@@ -5,4 +5,4 @@
 - **Cause.** The fix for a guest that passed for home counted only LANs with a shared address, even if no machine had ever answered there.
 - **Fix.** If those LANs have no landmarks, the others count.
 - **Cost.** Such a pair can again take a guest that moves with it for a landmark.
-- **Test.** `TestAMemberWhoseSharedLANIsQuietGoesByItsOtherLAN` in `internal/device/tunnel/pair`.
+- **Test.** `TestAMemberWhoseSharedLANIsQuietGoesByItsOtherLAN` in `internal/device/gateway/pair`.

@@ -6,4 +6,4 @@
 - **Fix.** From format 5 on, a pair that shares a routed address may also share others on unrouted LANs. Only the routed LANs are proved, since only WireGuard's packets cross the others.
 - **Second fix.** A new tester found that both machines gave that address up when their routed LAN died. The phones' LAN now has landmarks too, which count while no routed LAN can.
 - **Cost.** The admin must name that address, since no tool can tell a Wi-Fi from a private uplink.
-- **Test.** `TestAnUnroutedAddressIsSharedOnlyBesideARoutedOneInFormat5` in `internal/core/roster`, and `TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne` in `internal/device/tunnel/pair`.
+- **Test.** `TestAnUnroutedAddressIsSharedOnlyBesideARoutedOneInFormat5` in `internal/core/roster`, and `TestAPairSharesAnAddressOnAnUnroutedLANAndProvesOnlyTheRoutedOne` in `internal/device/gateway/pair`.

@@ -15,4 +15,4 @@ and past about 150 different subnets it needs a file in place of a QR code. `--o
 
 **Cost.** More phones meet [the resolver of a routed Wi-Fi](phone-loses-dns-on-a-routed-wifi.md).
 
-**Tests.** `TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, and `TestAnotherClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, in `internal/device/tunnel/phone`.
+**Tests.** `TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, and `TestAnotherClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, in `internal/device/gateway/phone`.

@@ -10,4 +10,4 @@
 
 **Why not by default.** The only other change is to leave the resolver's whole address out. A clinic's resolver is often its file server too, so that would send records in the clear to whoever has that address on any other Wi-Fi. Losing DNS is the smaller harm. A rule for the resolver's port 53 gives it back while the gateway is up.
 
-**Test.** `TestAPhoneOnARoutedWiFiCanBeGivenAResolverOutsideTheTunnel` in `internal/device/tunnel/phone`.
+**Test.** `TestAPhoneOnARoutedWiFiCanBeGivenAResolverOutsideTheTunnel` in `internal/device/gateway/phone`.

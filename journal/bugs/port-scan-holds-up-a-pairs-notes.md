@@ -5,4 +5,4 @@
 - **Cause.** The leader sent its notes in order, 16 in each round trip, and each log entry put a fresh copy of them all in front.
 - **Fix.** Only each connection's latest note waits. Those in use go first, and of them the newest. The scan was not run again on daemons.
 - **Cost.** None known.
-- **Test.** `TestANewConnectionIsMirroredAheadOfAPortScan` in `internal/device/tunnel/pair`.
+- **Test.** `TestANewConnectionIsMirroredAheadOfAPortScan` in `internal/device/gateway/pair`.

@@ -5,4 +5,4 @@
 - **Cause.** They passed the guards between the loss of the carrier and the end of the proof, and then waited in the kernel for an answer to ARP.
 - **Fix.** Once it has closed such a LAN, the daemon or the watch deletes the link's unanswered ARP entries, and their packets with them.
 - **Cost.** Other packets that wait on that link are lost too.
-- **Test.** `TestNoPacketWaitsForTheNextLANOnceAProofHasEnded` in `internal/device/tunnel/guard`.
+- **Test.** `TestNoPacketWaitsForTheNextLANOnceAProofHasEnded` in `internal/device/host/guard`.

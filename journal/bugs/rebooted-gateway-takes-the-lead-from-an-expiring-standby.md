@@ -10,4 +10,4 @@
 
 **Cost.** None. The gate still refuses such a partner's packets.
 
-**Test.** `TestAGatewayWithNoDateLeavesTheLeadWithAStandbyThatWillExpire` in `internal/device/tunnel/pair`.
+**Test.** `TestAGatewayWithNoDateLeavesTheLeadWithAStandbyThatWillExpire` in `internal/device/gateway/pair`.

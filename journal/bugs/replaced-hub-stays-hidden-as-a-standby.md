@@ -6,4 +6,4 @@
 - **Fix.** Either member takes the lead for its port. Each tells the other whether it has one, and the standby defers only if both do.
 - **Second fix.** A new tester found that such a standby then took the lead from a gateway on more LANs. It now defers to that too.
 - **Cost.** One more takeover after such a replacement.
-- **Test.** `TestAStandbyThatIsTheHubTakesTheLeadUnlessItsGatewayIsOneToo` in `internal/device/tunnel/pair`.
+- **Test.** `TestAStandbyThatIsTheHubTakesTheLeadUnlessItsGatewayIsOneToo` in `internal/device/gateway/pair`.

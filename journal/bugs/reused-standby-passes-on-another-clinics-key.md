@@ -7,4 +7,4 @@
 - **Rejected.** Deleting the keys at a withdrawal could destroy the only copy of a restored one.
 - **Cost.** One more file, rewritten when the pair's phones change. If a few phones move with the machine, they need new settings.
 - **What is left.** The machine itself keeps the keys, and `phone backup` writes them all. If it was withdrawn under an earlier release, or has lost that file, nothing says whose they are.
-- **Tests.** `custody_test.go` in `internal/device/tunnel/pair`.
+- **Tests.** `custody_test.go` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAGatewayThatSharesNoAddressCarriesItsOwnSubnets` in `internal/device/tunnel/pair`.
+**Test.** `TestAGatewayThatSharesNoAddressCarriesItsOwnSubnets` in `internal/device/gateway/pair`.

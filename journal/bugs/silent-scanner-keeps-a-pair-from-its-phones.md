@@ -6,4 +6,4 @@
 - **Fix.** A member that recognises only its phones' LAN may lead, with its subnets closed. It is not ready, and yields to a partner that is. Counting the phones' LAN for the subnets too was rejected, since one cable can be moved alone.
 - **Second fix.** A new tester found that a sound partner asked such a leader for proof, got none, and took itself for moved. The leader now says that it proves nothing.
 - **Cost.** None.
-- **Test.** `TestAMemberWhoseRoutedLANIsSilentCarriesItsPhonesAndNoSubnet` in `internal/device/tunnel/pair`.
+- **Test.** `TestAMemberWhoseRoutedLANIsSilentCarriesItsPhonesAndNoSubnet` in `internal/device/gateway/pair`.

@@ -10,4 +10,4 @@
 
 **Cost.** The fence is rewritten at most once in 5 s while a gateway calls phones.
 
-**Test.** `TestAStandbyDatesItsCallsAfterAFastGateways` in `internal/device/tunnel/pair`, and `TestAGatewayWhoseClockIsPutBackStillCallsItsPhonesAfterARestart` in `internal/device/tunnel/session`.
+**Test.** `TestAStandbyDatesItsCallsAfterAFastGateways` in `internal/device/gateway/pair`, and `TestAGatewayWhoseClockIsPutBackStillCallsItsPhonesAfterARestart` in `internal/device/tunnel/session`.

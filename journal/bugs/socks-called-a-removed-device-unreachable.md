@@ -5,4 +5,4 @@
 - **Cause.** The dial refused these before the gate saw a packet, and marked only a missing rule as forbidden.
 - **Fix.** It marks each of the gate's refusals, except that of an address which the mesh never had.
 - **Cost.** None.
-- **Test.** `TestADialToOrFromARemovedDeviceIsForbidden` in `internal/device/tunnel/userspace`.
+- **Test.** `TestADialToOrFromARemovedDeviceIsForbidden` in `internal/device/userspace`.

@@ -8,4 +8,4 @@ This is still open.
 - **Failed attempt.** Past 64 connections with one address, the nth got fixed buffers of 64/n of that. With 600 stalled uploads a daemon peaked at 164 MB against 228, in one run of each. But a new tester found that 70 idle connections cut an upload from 170 to 16 Mbit/s at 100 ms, so it was undone.
 - **Second failed attempt,** in a trial between two stacks. Once one caller's connections held 8 MiB, each one's buffer shrank to 32 KiB. 200 stalled uploads then held 11 MiB against 49. But that takes back a window which was promised, so the senders repeated their segments until they gave up: all 200 failed, against none. The trial allowed 7 repeats, where a daemon allows 15 minutes of them.
 - **Next.** Start each window small, and grow it only from its caller's budget. That was not tried. It would slow the start of every transfer on a long path.
-- **Test.** `TestKnownIssueOneCallersConnectionsMayHoldAGigabyte` in `internal/device/tunnel/usernet`.
+- **Test.** `TestKnownIssueOneCallersConnectionsMayHoldAGigabyte` in `internal/device/userspace/usernet`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAStandbyIsReadyOnlyOnceItHasSavedItsProof` in `internal/device/tunnel/pair`.
+**Test.** `TestAStandbyIsReadyOnlyOnceItHasSavedItsProof` in `internal/device/gateway/pair`.

@@ -5,4 +5,4 @@
 - **Cause.** The members compared only the LANs that they were attached to.
 - **Fix.** They also count the subnets that they reach through a router. The one with more leads, and neither says ready.
 - **Cost.** None.
-- **Test.** `TestAStandbyWithNoWayToASubnetBehindTheRouterIsNotReady` in `internal/device/tunnel/pair`.
+- **Test.** `TestAStandbyWithNoWayToASubnetBehindTheRouterIsNotReady` in `internal/device/gateway/pair`.

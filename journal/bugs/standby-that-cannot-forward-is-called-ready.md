@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAMachineThatCannotForwardIsNotReadyAndYields` in `internal/device/tunnel/pair`.
+**Test.** `TestAMachineThatCannotForwardIsNotReadyAndYields` in `internal/device/gateway/pair`.

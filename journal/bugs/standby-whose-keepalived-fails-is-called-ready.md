@@ -10,4 +10,4 @@
 
 **Cost.** A pair is ready that much later.
 
-**Test.** `TestAServiceThatKeepsRestartingIsNotReady` in `internal/device/tunnel/pair`.
+**Test.** `TestAServiceThatKeepsRestartingIsNotReady` in `internal/device/gateway/pair`.

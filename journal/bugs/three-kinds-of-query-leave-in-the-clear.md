@@ -5,5 +5,5 @@
 - **Cause.** The owner's word came before the test for a mesh address. The filter's 32 reverse zones went to the widest range. Only the present suffix was guarded.
 - **Fix.** The tests are in the other order, zones with addresses in use come first, and `qmesh.internal` stays guarded.
 - **Cost.** More filter rules in a mesh with its own suffix.
-- **Test.** `TestTheOwnersWordTakesNoMeshAddressBeyondTheRouter`, `TestTheReverseZonesOfMembersComeFirst` and `TestTheFirstSuffixStaysGuarded` in `internal/device/tunnel/netplan`.
+- **Test.** `TestTheOwnersWordTakesNoMeshAddressBeyondTheRouter`, `TestTheReverseZonesOfMembersComeFirst` and `TestTheFirstSuffixStaysGuarded` in `internal/device/host/netplan`.
 - **What is left.** Any other former suffix is released, since hiding public names is a reason to change it.

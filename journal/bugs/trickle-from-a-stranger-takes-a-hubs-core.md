@@ -5,4 +5,4 @@
 - **Cause.** A hub compares an unknown session index with every phone's, to call back a phone that a restart has lost. The limit counted searches, whatever their length.
 - **Fix.** Searches that find no phone may compare 10,000 phones a second between them, and those of one address a quarter of that.
 - **Cost.** While four or more addresses keep that up, a restarted hub calls few phones back. The others return by their own next handshake, within about two minutes.
-- **Tests.** `TestAnAddressWhoseIndexWasNoPhonesWaitsForItsNextSearch` and `TestStrangersCauseFewComparisonsHoweverManyThePhones` in `internal/device/tunnel/roam`.
+- **Tests.** `TestAnAddressWhoseIndexWasNoPhonesWaitsForItsNextSearch` and `TestStrangersCauseFewComparisonsHoweverManyThePhones` in `internal/device/gateway/roam`.

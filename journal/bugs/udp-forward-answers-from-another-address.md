@@ -5,4 +5,4 @@
 - **Cause.** The reply named no source, so the kernel chose the first address, and the client's connected socket dropped it.
 - **Fix.** The socket learns which address was called, keeps a flow for each, and answers from it. The kernel still chooses for a broadcast, and on Windows, where the library cannot ask.
 - **Cost.** A control message with each datagram on such a port.
-- **Test.** `TestAPortOnEveryAddressAnswersFromTheOneThatWasCalled` in `internal/device/tunnel/proxy`.
+- **Test.** `TestAPortOnEveryAddressAnswersFromTheOneThatWasCalled` in `internal/device/userspace/proxy`.

@@ -10,4 +10,4 @@
 
 **Cost.** A paired gateway's own programs lose its LAN for a moment after a link returns.
 
-**Test.** `TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink` in `internal/device/tunnel/netplan`.
+**Test.** `TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink` in `internal/device/host/netplan`.

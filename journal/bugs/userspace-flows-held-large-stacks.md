@@ -5,4 +5,4 @@
 - **Cause.** Each flow looks up its route, and the netlink library puts a buffer of 64 KiB on the stack. The flow's goroutine kept 128 KiB, which each collection only halved.
 - **Fix.** A short-lived goroutine makes the look-up, for TCP too.
 - **Cost.** One more goroutine as a flow opens.
-- **Test.** `TestAFlowThatLooksUpItsRouteKeepsASmallStack` in `internal/device/tunnel/guard`.
+- **Test.** `TestAFlowThatLooksUpItsRouteKeepsASmallStack` in `internal/device/host/guard`.

@@ -5,4 +5,4 @@
 - **Cause.** The gateway relayed each echo request by itself, and dropped fragments.
 - **Fix.** gVisor puts the requests together, and the answer is cut to the MTU.
 - **Cost.** Fragments that wait take up to 4 MiB, for 30 s.
-- **Test.** `TestAnEchoOfAnySizeForAHostIsHandedOnWhole` in `internal/device/tunnel/usernet`.
+- **Test.** `TestAnEchoOfAnySizeForAHostIsHandedOnWhole` in `internal/device/userspace/usernet`.

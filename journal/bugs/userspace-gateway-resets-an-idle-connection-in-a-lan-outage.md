@@ -5,4 +5,4 @@
 - **Cause.** Go's default keepalive gives up after 150 s.
 - **Fix.** The proxies' sockets wait for about a day. Their listeners also refuse Multipath TCP, which may not honour the zero linger that marks a failed stream. That was a lead, and was not reproduced.
 - **Cost.** A dead connection is held for longer.
-- **Test.** `TestASilentConnectionIsNotProbedSoon` in `internal/device/tunnel/proxy`.
+- **Test.** `TestASilentConnectionIsNotProbedSoon` in `internal/device/userspace/proxy`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestALinkStaysHomeToASharedAddressThatTheMachineHolds` in `internal/device/tunnel/guard`.
+**Test.** `TestALinkStaysHomeToASharedAddressThatTheMachineHolds` in `internal/device/host/guard`.

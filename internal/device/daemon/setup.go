@@ -14,7 +14,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/host/fence"
 	"qmesh/internal/network/directory"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/device/gateway/pair"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/filter"
-	"qmesh/internal/device/tunnel/pair"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 	"qmesh/internal/network/transport"

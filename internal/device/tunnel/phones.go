@@ -2,9 +2,9 @@ package tunnel
 
 import (
 	"qmesh/internal/base/wire"
+	"qmesh/internal/device/gateway/roam"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/resolver"
-	"qmesh/internal/device/tunnel/roam"
 )
 
 // phones are the parts that only stock WireGuard phones use.

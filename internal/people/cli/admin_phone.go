@@ -19,7 +19,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/device/tunnel/phone"
+	"qmesh/internal/device/gateway/phone"
 	"qmesh/internal/people/inventory"
 )
 

@@ -16,7 +16,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/failover"
-	"qmesh/internal/device/tunnel/pair"
+	"qmesh/internal/device/gateway/pair"
 )
 
 func (a *app) failoverCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/userspace"
+	"qmesh/internal/device/userspace"
 )
 
 // FuzzArguments gives one text to each small parser of the command line.

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel/fence"
-	"qmesh/internal/device/tunnel/guard"
-	"qmesh/internal/device/tunnel/hostconf"
-	"qmesh/internal/device/tunnel/netplan"
+	"qmesh/internal/device/host/fence"
+	"qmesh/internal/device/host/guard"
+	"qmesh/internal/device/host/hostconf"
+	"qmesh/internal/device/host/netplan"
 )
 
 func (a *app) guardCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel/fence"
-	"qmesh/internal/device/tunnel/hostconf"
-	"qmesh/internal/device/tunnel/netplan"
+	"qmesh/internal/device/host/fence"
+	"qmesh/internal/device/host/hostconf"
+	"qmesh/internal/device/host/netplan"
 )
 
 func (a *app) localCommand() *cobra.Command {

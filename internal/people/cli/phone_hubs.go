@@ -8,7 +8,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel/phone"
+	"qmesh/internal/device/gateway/phone"
 )
 
 // chooseHubs returns the devices through which a gateway's phones reach it from elsewhere: itself if it announces

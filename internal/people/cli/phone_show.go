@@ -19,7 +19,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
-	"qmesh/internal/device/tunnel/phone"
+	"qmesh/internal/device/gateway/phone"
 )
 
 // roamingFormat is the log's format once every device can serve a phone that roams, and its look-ups.

@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/device/tunnel/phone"
+	"qmesh/internal/device/gateway/phone"
 )
 
 // A stock phone cannot update its list of addresses. So it gets a public subnet or range before the log does.

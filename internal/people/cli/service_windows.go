@@ -19,8 +19,8 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/device/daemon"
+	"qmesh/internal/device/host/guard"
 	"qmesh/internal/device/service"
-	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/network/directory"
 )
 

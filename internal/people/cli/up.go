@@ -23,9 +23,9 @@ import (
 	"qmesh/internal/base/quiet"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
+	"qmesh/internal/device/host/guard"
 	"qmesh/internal/device/notify"
-	"qmesh/internal/device/tunnel/guard"
-	"qmesh/internal/device/tunnel/userspace"
+	"qmesh/internal/device/userspace"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/people/metrics"
 )

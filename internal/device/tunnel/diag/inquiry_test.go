@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/device/tunnel"
 	"qmesh/internal/device/tunnel/diag"
 	. "qmesh/internal/device/tunnel/tunneltest"
-	"qmesh/internal/device/tunnel/userspace"
+	"qmesh/internal/device/userspace"
 )
 
 func TestAnInquiryLearnsThatAnExposedPortHasServedNobody(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/ippacket"
-	"qmesh/internal/device/tunnel/proxy"
-	"qmesh/internal/device/tunnel/usernet"
+	"qmesh/internal/device/userspace/proxy"
+	"qmesh/internal/device/userspace/usernet"
 )
 
 // maxOwnStreams bounds the TCP connections from this device's own programs.

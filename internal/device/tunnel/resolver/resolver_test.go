@@ -16,7 +16,7 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/ippacket"
-	"qmesh/internal/device/tunnel/usernet"
+	"qmesh/internal/device/userspace/usernet"
 )
 
 // dialler connects to a device's resolver from a stack that hears no packet above some size.

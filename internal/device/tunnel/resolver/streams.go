@@ -9,8 +9,8 @@ import (
 
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/ippacket"
-	"qmesh/internal/device/tunnel/proxy"
-	"qmesh/internal/device/tunnel/usernet"
+	"qmesh/internal/device/userspace/proxy"
+	"qmesh/internal/device/userspace/usernet"
 )
 
 // lastAnswers is how long a client has to take them, once its conversation is over.

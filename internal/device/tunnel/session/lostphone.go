@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"qmesh/internal/device/tunnel/roam"
+	"qmesh/internal/device/gateway/roam"
 	"qmesh/internal/network/packet"
 )
 

@@ -7,7 +7,7 @@ import (
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/roam"
+	"qmesh/internal/device/gateway/roam"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
 )

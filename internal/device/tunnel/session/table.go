@@ -21,7 +21,7 @@ import (
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/host/fence"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/wg"

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"qmesh/internal/device/tunnel"
-	"qmesh/internal/device/tunnel/proxy"
 	. "qmesh/internal/device/tunnel/tunneltest"
+	"qmesh/internal/device/userspace/proxy"
 )
 
 // The thief holds every slot of a port, and more of its connections wait to be accepted.

@@ -1,0 +1,111 @@
+package userspace
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/device/userspace/proxy"
+)
+
+// OpenPorts starts what the configuration asks to listen on.
+func (s *Stack) OpenPorts() error {
+	var public []string
+	for _, f := range s.cfg.Forwards {
+		target := net.JoinHostPort(f.Device, fmt.Sprint(f.Port))
+		dial := func(ctx context.Context) (net.Conn, error) { return s.Dial(ctx, f.Proto, target) }
+		local, err := s.serve(f.Proto, dial,
+			func() (net.Listener, error) { return proxy.Listen(f.Local) },
+			func() (net.PacketConn, error) { return net.ListenPacket("udp", f.Local) })
+		if err != nil {
+			return fmt.Errorf("forward to %s: %w", target, err)
+		}
+		public = appendIfPublic(public, "--forward", local.String())
+	}
+	for _, e := range s.cfg.Exposes {
+		_, err := s.serve(e.Proto, s.dialService(e),
+			func() (net.Listener, error) { return s.Listen(e.Port) },
+			func() (net.PacketConn, error) { return s.ListenUDP(e.Port) })
+		if err != nil {
+			return fmt.Errorf("expose %s/%d: %w", e.Proto, e.Port, err)
+		}
+	}
+	if s.cfg.Socks5 != "" {
+		l, err := proxy.Listen(OnLoopback(s.cfg.Socks5))
+		if err != nil {
+			return fmt.Errorf("socks5: %w", err)
+		}
+		s.run(l, func() { proxy.Socks5(s.ctx, l, s.Dial, s.cfg.Logger) })
+		public = appendIfPublic(public, "--socks5", l.Addr().String())
+	}
+	s.cfg.Warn("ports", public)
+	return nil
+}
+
+func (s *Stack) dialService(e Expose) proxy.Dialer {
+	dial, served := proxy.Outside(e.Proto, e.Target), new(atomic.Pointer[time.Time])
+	if e.Proto == "tcp" {
+		s.served[e.Port] = served
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		c, err := dial(ctx)
+		if served.Store(nil); err == nil {
+			served.Store(new(time.Now()))
+		}
+		return c, err
+	}
+}
+
+// serve returns the address that it listens on.
+func (s *Stack) serve(proto string, dial proxy.Dialer, stream func() (net.Listener, error), datagrams func() (net.PacketConn, error)) (net.Addr, error) {
+	if proto == "udp" {
+		c, err := datagrams()
+		if err != nil {
+			return nil, err
+		}
+		s.run(c, func() { proxy.Datagrams(s.ctx, c, dial, s.cfg.Logger) })
+		return c.LocalAddr(), nil
+	}
+	l, err := stream()
+	if err != nil {
+		return nil, err
+	}
+	s.run(l, func() { proxy.Streams(s.ctx, l, dial, s.cfg.Logger) })
+	return l.Addr(), nil
+}
+
+// run serves a port until the tunnel closes.
+func (s *Stack) run(port io.Closer, serve func()) {
+	context.AfterFunc(s.ctx, func() { port.Close() })
+	s.cfg.Running.Go(serve)
+}
+
+// OnLoopback makes loopback the meaning of an address with no host.
+func OnLoopback(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host == "" {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return address
+}
+
+func appendIfPublic(warnings []string, option, address string) []string {
+	if a, err := netip.ParseAddrPort(address); err != nil || a.Addr().IsLoopback() {
+		return warnings
+	}
+	return append(warnings, fmt.Sprintf("%s listens on %s: whoever can reach that address uses the mesh as this device", option, address))
+}
+
+// Unserved reports whether a TCP port is exposed, and its service has not lately taken a connection.
+func (s *Stack) Unserved(port uint16) bool {
+	const lately = 5 * time.Second // as long as a trial may take
+	served := s.served[port]
+	if served == nil {
+		return false
+	}
+	last := served.Load()
+	return last == nil || time.Since(*last) >= lately
+}
