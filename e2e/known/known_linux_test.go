@@ -1,4 +1,4 @@
-// Package known shows some of the README's known issues on the real program.
+// Package known shows some of the known issues on the real program.
 //
 // Each script in testdata is expected to fail. It gets the program and then the second release, and finds each release in a
 // variable such as QMESH_58BC3FF. It exits 1 while its bug shows, 0 once it is gone or with CONTROL=1, and 2 if its set-up failed.
@@ -34,13 +34,13 @@ func scripts(t *testing.T) []string {
 	return slices.DeleteFunc(all, func(name string) bool { return strings.HasPrefix(filepath.Base(name), "lib.") })
 }
 
-func TestTheReadmeListsEachScript(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(builds.Root(), "README.md"))
+func TestTheKnownIssuesListEachScript(t *testing.T) {
+	page, err := os.ReadFile(filepath.Join(builds.Root(), "docs/reference/known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, script := range scripts(t) {
-		if !strings.Contains(string(readme), "(e2e/known/"+script+")") {
+		if !strings.Contains(string(page), "(../../e2e/known/"+script+")") {
 			t.Errorf("the known issues do not link to %s", script)
 		}
 	}
