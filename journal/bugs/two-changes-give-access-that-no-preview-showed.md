@@ -6,4 +6,4 @@
 - **Fix.** The prompt and the card say what a device gains "together with the other changes that wait", and who reaches a new route.
 - **Cost.** A few more lines in a prompt. Admins who have not heard of the other change cannot be told.
 - **Test.** `TestTwoChangesGiveNoAccessThatNoPreviewShowed`.
-- **Still open.** A retester (a model) found that a third waiting change can hide the gain, since the preview applies all that wait. `TestKnownIssueAThirdChangeHidesWhatTwoGiveTogether` shows it. Comparing each pair would add to [work that is too slow already](waiting-changes-hide-a-theft-from-the-page.md).
+- **A second fault.** A retester (a model) found that a third waiting change could hide the gain, since the preview applied all that wait, and that one may never land. The preview now applies them a second time without what they take away, and shows the gains of both passes. Comparing each pair would have cost the square of the queue. The second pass runs only if some change takes something away. `TestAThirdChangeHidesNothingThatTwoGiveTogether` tries four kinds of third change.

@@ -33,19 +33,29 @@ func TestFirstRulesWarnOfTheSubnetsThatTheyShut(t *testing.T) {
 	}
 }
 
-// This passes while the bug shows.
-func TestKnownIssueAThirdChangeHidesWhatTwoGiveTogether(t *testing.T) {
+func TestAThirdChangeHidesNothingThatTwoGiveTogether(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	rules := []roster.Rule{{From: roster.Selector{Network: "clinic-2", Tag: "x"}}}
+	others := []roster.Rule{{From: roster.Selector{Network: "clinic-1", Tag: "x"}, Proto: 6}}
 	r, _ := w.mesh.Roster().Apply(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Rules: &rules}}})
+	key := w.org.Key(laptop)
 	tag := []roster.Change{w.tag(laptop, "x")}
-	join := roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}}}
-	revoke := roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Revoke: rules}}}
-	if len(signer.PreviewBeside(r, tag, []roster.Change{join})) == 0 {
-		t.Fatal("the two show no gain")
+	join := roster.Change{Edit: []roster.MemberEdit{{Key: key, Join: []string{"clinic-2"}}}}
+	allow := roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-4", Allow: others}}}
+	want := signer.PreviewBeside(r, tag, []roster.Change{join, allow})
+	if len(want) != 2 {
+		t.Fatalf("the gains are %q", want)
 	}
-	if lines := signer.PreviewBeside(r, tag, []roster.Change{join, revoke}); len(lines) > 0 {
-		t.Errorf("the bug is gone: %q", lines)
+	for name, third := range map[string]roster.Change{
+		"revokes the rule":   {Networks: []roster.NetworkEdit{{Name: "clinic-3", Revoke: rules}}},
+		"replaces the rules": {Networks: []roster.NetworkEdit{{Name: "clinic-3", Rules: &[]roster.Rule{{Proto: 1}}}}},
+		"opens the network":  {Networks: []roster.NetworkEdit{{Name: "clinic-3", Open: true}}},
+		"leaves the network": {Edit: []roster.MemberEdit{{Key: key, Leave: []string{"clinic-2"}}}},
+	} {
+		got := signer.PreviewBeside(r, tag, []roster.Change{join, allow, third})
+		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+			t.Errorf("beside a change that %s: %q", name, got)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"reflect"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -56,17 +57,44 @@ func (p *previewer) gainsTogether(ours, others []roster.Change) {
 		r, _ = r.Continue(p.before.Authority(), changes...) // what cannot be done gives nothing
 		return r
 	}
-	alone, theirs := apply(p.before, ours), apply(p.before, others)
-	both, told := apply(theirs, ours), map[wire.Key]bool{}
+	// Any of the others may never land, so what one would take away is shown too.
+	outcomes := [][]roster.Change{others}
+	if grants := lists.Map(others, grantsOf); !reflect.DeepEqual(grants, others) {
+		outcomes = append(outcomes, grants)
+	}
+	alone, told := apply(p.before, ours), map[wire.Key]bool{}
+	theirs := lists.Map(outcomes, func(changes []roster.Change) *roster.Roster { return apply(p.before, changes) })
+	both := lists.Map(theirs, func(r *roster.Roster) *roster.Roster { return apply(r, ours) })
 	previewEach(p, devices, func(key wire.Key) {
-		holder := both.Holder(key)
+		holder := both[0].Holder(key)
 		if told[holder] {
 			return
 		}
 		told[holder] = true
-		shown := slices.Concat(parts(p.before, key), parts(alone, alone.Holder(key)), parts(theirs, theirs.Holder(key)))
-		p.sayParts("together with the other changes that wait, "+both.Label(holder)+" gains", lists.Without(parts(both, holder), shown))
+		var gains []string
+		for i := range outcomes {
+			shown := slices.Concat(gains, parts(p.before, key), parts(alone, alone.Holder(key)), parts(theirs[i], theirs[i].Holder(key)))
+			gains = append(gains, lists.Without(parts(both[i], both[i].Holder(key)), shown)...)
+		}
+		p.sayParts("together with the other changes that wait, "+both[0].Label(holder)+" gains", gains)
 	})
+}
+
+// grantsOf returns a change without the networks, tags, routes and rules that it takes away.
+func grantsOf(c roster.Change) roster.Change {
+	c.Edit, c.Networks = slices.Clone(c.Edit), slices.Clone(c.Networks)
+	for i := range c.Edit {
+		e := &c.Edit[i]
+		e.Leave, e.Untag, e.DropRoutes = nil, nil, nil
+	}
+	for i := range c.Networks {
+		e := &c.Networks[i]
+		if e.Rules != nil {
+			e.Allow, e.Rules = slices.Concat(e.Allow, *e.Rules), nil
+		}
+		e.Revoke, e.Keep, e.Only, e.Open = nil, nil, false, false
+	}
+	return c
 }
 
 // shaped returns the devices whose networks, tags or routes a change may set. One that it replaces comes before its successor.
