@@ -123,7 +123,7 @@ func removeWhileTheSwitchWaits(t *testing.T, release builds.Release) {
 
 // atEachSwitch runs a test with the last release before each of the later formats.
 func atEachSwitch(t *testing.T, test func(*testing.T, builds.Release)) {
-	for _, release := range []builds.Release{builds.Fourth, builds.Fifth} {
+	for _, release := range []builds.Release{builds.Fifth} {
 		t.Run(release.Commit, func(t *testing.T) { test(t, release) })
 	}
 }

@@ -17,13 +17,8 @@ import (
 
 func TestKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T) {
 	t.Parallel()
-	atEachSwitch(t, testKernelMeshIsUpgradedOneDeviceAtATime)
-}
-
-func testKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T, release builds.Release) {
-	t.Parallel()
 	ns.Need(t, "nft")
-	old, current := release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	for name, order := range map[string][]int{"the relay first": {0, 1, 3, 4}, "the relay last": {1, 3, 4, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,13 +56,8 @@ func testKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T, release builds.Relea
 
 func TestTunnelsToThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	atEachSwitch(t, testTunnelsToThePreviousRelease)
-}
-
-func testTunnelsToThePreviousRelease(t *testing.T, release builds.Release) {
-	t.Parallel()
 	ns.Need(t, "ping")
-	old, current := release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	m := ns.NewMeshOf(t, old, 1)
 	a, b := m.Gateway, m.Join("laptop", "clinic")
 	a.Echo(":104")
@@ -96,13 +86,8 @@ func testTunnelsToThePreviousRelease(t *testing.T, release builds.Release) {
 // Only one end may open each of these connections, so each gate must still know which end did.
 func TestAnUpgradeResetsNoTransferUnderOneWayRules(t *testing.T) {
 	t.Parallel()
-	atEachSwitch(t, testAnUpgradeResetsNoTransferUnderOneWayRules)
-}
-
-func testAnUpgradeResetsNoTransferUnderOneWayRules(t *testing.T, release builds.Release) {
-	t.Parallel()
 	ns.Need(t, "nft")
-	old, current := release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	m := ns.NewMeshOf(t, old, 1)
 	laptop, archive, wiring := m.Join("laptop", "clinic"), m.Join("archive", "clinic"), ns.NewSwitch(t)
 	m.Gateway.Plug(wiring, "192.168.1.1/24").Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")

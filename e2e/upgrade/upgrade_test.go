@@ -21,12 +21,17 @@ import (
 
 var upgradeSeed = flag.Uint64("upgrade-seed", 1, "the `seed` of the order in which a running mesh is upgraded")
 
-// origins has a release for each earlier format.
-var origins = []builds.Release{{Commit: builds.Fourth.Commit, Format: 1}, {Commit: builds.Fourth.Commit, Format: 2}, builds.Fourth, builds.Fifth}
+// origins has the previous release with a log in each format that it reads.
+func origins() (all []builds.Release) {
+	for format := range builds.Previous.Format {
+		all = append(all, builds.Release{Commit: builds.Previous.Commit, Format: format + 1})
+	}
+	return all
+}
 
 func TestARunningMeshIsUpgradedInAnyOrder(t *testing.T) {
 	t.Parallel()
-	for _, release := range origins {
+	for _, release := range origins() {
 		t.Run(fmt.Sprint("format ", release.Format), func(t *testing.T) {
 			upgradeRunningMesh(t, release)
 		})
@@ -112,7 +117,7 @@ func removeWithout(l *labtest.Lab, off, thief string) {
 // A clinic may be upgraded while its uplink is down, with a removal that only it has heard of.
 func TestAnUpgradeOutOfTouchKeepsTheLeaseAndTheBars(t *testing.T) {
 	t.Parallel()
-	for _, release := range origins {
+	for _, release := range origins() {
 		t.Run(fmt.Sprint("format ", release.Format), func(t *testing.T) {
 			l := labtest.StartOn(t, release, `{seed: 5, lease: 48h, admins: 3, quorum: 2, sites: [{name: clinic, count: 4, devices: 4}]}`)
 			const desk, thief = "clinic1-1", "clinic1-3"

@@ -25,8 +25,10 @@ var (
 	Third  = Release{"f160537", 3}
 	Fourth = Release{"58bc3ff", 3}
 	Fifth  = Release{"724c1cf4", 4}
-	// Releases are those whose stored files the tests open. The daemons of the last two also work beside this tree's.
-	Releases = []Release{First, Second, Third, Fourth, Fifth}
+	// Previous is the only release whose daemons and tools work beside this tree's.
+	Previous = Release{"66a9f5b0", 5}
+	// Releases are those whose stored files the tests open.
+	Releases = []Release{First, Second, Third, Fourth, Fifth, Previous}
 )
 
 // Root returns the top of the repository.
