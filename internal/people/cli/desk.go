@@ -179,7 +179,13 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 	if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
 		return err
 	}
-	for said := ""; wait.For(ctx, time.Second) == nil; {
+	for said, restored := "", desk.Restored(a.state); wait.For(ctx, time.Second) == nil; {
+		was := restored
+		if restored = desk.Restored(a.state); restored && !was {
+			if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
+				return err
+			}
+		}
 		if trouble := cfg.Site.Trouble(); trouble != nil && trouble.Error() != said {
 			said = trouble.Error()
 			a.notef("Warning: %s.", said)
@@ -195,6 +201,9 @@ func (a *app) showLink(site *desk.Site, admin string) error {
 	link, err := desk.Link(a.state, site)
 	if err != nil {
 		return err
+	}
+	if desk.Restored(a.state) {
+		a.notef("This desk was restored or copied, so it lets no browser in until %s opens the link below. Their key stays, unless they make a new one there.", admin)
 	}
 	a.printf("%s", link)
 	if _, shown := terminal(a.Stdout); !shown || !strings.Contains(link, "#") {

@@ -37,7 +37,10 @@ func (d *Desk) routeCalls() {
 	}
 }
 
-var errUnknown = errors.New("this browser is not paired with this desk; open the whole link that 'qmesh desk' printed")
+var (
+	errUnknown   = errors.New("this browser is not paired with this desk; open the whole link that 'qmesh desk' printed")
+	errNeedsLink = errors.New("your desk was restored from a backup, so it lets no browser in until you open its new link. Ask your IT lead for that")
+)
 
 func tokenOf(r *http.Request) string {
 	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
@@ -49,6 +52,8 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 		switch err := c(w, r); {
 		case errors.Is(err, errUnknown):
 			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case errors.Is(err, errNeedsLink):
+			http.Error(w, err.Error(), http.StatusLocked)
 		case errors.Is(err, errNotEnrolled):
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case errors.Is(err, errOvertaken), errors.Is(err, errRefused), errors.Is(err, errRestored):
@@ -65,12 +70,37 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 
 func (d *Desk) forBrowser(c adminCall) call {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		request, ok := d.pairingDir.admits(tokenOf(r))
-		if !ok {
-			return errUnknown
+		request, err := d.admit(r)
+		if err != nil {
+			return err
 		}
 		return c(w, r, request.Desk.Admin)
 	}
+}
+
+// linkHeader carries the secret of the last link that a browser has opened.
+const linkHeader = "Qmesh-Link"
+
+// admit lets in the paired browser. After a restore, that must also show the new link once.
+func (d *Desk) admit(r *http.Request) (Request, error) {
+	request, ok := d.pairingDir.knows(tokenOf(r))
+	if !ok {
+		return Request{}, errUnknown
+	}
+	if !d.pairingDir.restored() {
+		return request, nil
+	}
+	d.keeping.Lock()
+	defer d.keeping.Unlock()
+	switch {
+	case AdminKey(string(d.pairingDir)) != request.Desk.Admin: // the link has just paired another
+		return Request{}, errUnknown
+	case !d.pairingDir.restored():
+		return request, nil
+	case !d.pairingDir.invited(r.Header.Get(linkHeader)):
+		return Request{}, errNeedsLink
+	}
+	return request, d.pairingDir.readmit()
 }
 
 func (d *Desk) ifEnrolled(c adminCall) adminCall {
@@ -107,14 +137,19 @@ type greeting struct {
 	Request string `json:"request"`
 	// Signer changes with an upgrade, upon which an open page loads itself again.
 	Signer string `json:"signer"`
+	// Restored means that the link also lets the earlier key's browser back in.
+	Restored bool `json:"restored,omitempty"`
 }
 
 func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
 	g := greeting{Admin: d.cfg.Admin, Log: d.log, Signer: d.signerTag()}
-	if request, ok := d.pairingDir.admits(tokenOf(r)); ok {
+	switch request, err := d.admit(r); {
+	case err == nil:
 		g.Request = request.String()
-	} else if !d.pairingDir.invited(tokenOf(r)) {
-		return errUnknown
+	case d.pairingDir.invited(tokenOf(r)):
+		g.Restored = d.pairingDir.restored()
+	default:
+		return err
 	}
 	return answer(w, g, nil)
 }
@@ -135,11 +170,21 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request := Request{Log: d.log, Name: d.cfg.Admin, Desk: here}
-	if err := d.pairingDir.pair(request, in.Token); err != nil {
+	if err := d.pairOnce(tokenOf(r), request, in.Token); err != nil {
 		return err
 	}
 	d.cfg.Paired(request)
 	return answer(w, request.String(), nil)
+}
+
+// pairOnce lets only the first of two browsers use a link.
+func (d *Desk) pairOnce(link string, request Request, token string) error {
+	d.keeping.Lock()
+	defer d.keeping.Unlock()
+	if !d.pairingDir.invited(link) {
+		return errUnknown
+	}
+	return d.pairingDir.pair(request, token)
 }
 
 func (d *Desk) snapshot(w http.ResponseWriter, r *http.Request, _ wire.Key) error {

@@ -73,7 +73,7 @@ type Desk struct {
 	device     wire.Key
 	mux        *http.ServeMux
 
-	// keeping is held while the vault changes.
+	// keeping is held while the vault or the pairing changes.
 	keeping  sync.Mutex
 	recovery recovery
 	memo     memo
@@ -100,6 +100,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 	d := &Desk{cfg: cfg, pairingDir: pairingDir(cfg.Dir), log: status.Log, device: status.Key}
 	d.probes.removals = map[wire.Key]*removal{}
 	d.route()
+	if err := d.pairingDir.adopt(); err != nil {
+		return nil, err
+	}
 	// It listens first, since an authority calls back before it issues a certificate. Each call makes its own checks.
 	server, err := d.listen(l)
 	if err != nil {

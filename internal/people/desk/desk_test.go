@@ -37,6 +37,8 @@ type room struct {
 	record  []byte
 	link    string
 	imports int
+	// opened is the last link that the browser has opened.
+	opened string
 	// ledger, if set, takes the imports, unless they fail with down.
 	ledger *chain.Ledger
 	down   error
@@ -97,6 +99,7 @@ func (r *room) reply(what, token, body string) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(what, " ")
 	request, w := httptest.NewRequestWithContext(context.Background(), method, "http://localhost:8080/api/"+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set(linkHeader, r.opened)
 	r.ServeHTTP(w, request)
 	return w
 }
@@ -238,7 +241,7 @@ func TestACertificateMustBeCurrentAndForOneDomain(t *testing.T) {
 }
 
 func TestABrowserThatTheSecondReleasePairedGetsIn(t *testing.T) {
-	if request, ok := pairingDir("testdata/56a1ef9").admits(browserToken); !ok || request.Name != "admin4" {
+	if request, ok := pairingDir("testdata/56a1ef9").knows(browserToken); !ok || request.Name != "admin4" {
 		t.Errorf("it gave %+v", request)
 	}
 }

@@ -89,22 +89,29 @@ func AdminKey(dir string) wire.Key {
 }
 
 func (d pairingDir) forget() error {
-	return d.remove(pairingFile, invitationFile, vaultFile, spareVaultFile, damagedVaultFile, stampedFile)
+	return errors.Join(d.revoke(invitationFile), d.dropBrowser())
 }
 
-// invitation returns the secret for the link, or nothing if a browser is paired.
+func (d pairingDir) dropBrowser() error {
+	return errors.Join(d.revoke(pairingFile), d.remove(vaultFile, spareVaultFile, damagedVaultFile, stampedFile))
+}
+
+// invitation returns the secret for the link, or nothing if a browser is admitted.
 func (d pairingDir) invitation() (string, error) {
-	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) && !d.restored() {
 		return "", err
 	}
-	if err := store.CreateFile(d.file(invitationFile), []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
+	if secret, err := os.ReadFile(d.file(invitationFile)); err == nil && d.original(invitationFile) {
+		return string(secret), nil
+	}
+	secret := rand.Text()
+	if err := d.mark(invitationFile, []byte(secret)); err != nil {
 		return "", err
 	}
-	secret, err := os.ReadFile(d.file(invitationFile))
-	return string(secret), err
+	return secret, store.WriteFile(d.file(invitationFile), []byte(secret))
 }
 
-// Link returns the address to open in the admin's browser. Until one is paired, it holds a secret.
+// Link returns the address to open in the admin's browser. Until one is admitted, it holds a secret.
 func Link(dir string, site *Site) (string, error) {
 	secret, err := pairingDir(dir).invitation()
 	return strings.TrimSuffix(site.URL.String()+"/#pair="+secret, "#pair="), err
@@ -119,11 +126,12 @@ func matches(token string, want wire.Hash) bool {
 
 func (d pairingDir) invited(token string) bool {
 	secret, err := os.ReadFile(d.file(invitationFile))
-	return err == nil && Admin(string(d)) == "" && matches(token, hashOf(string(secret)))
+	open := Admin(string(d)) == "" || d.restored()
+	return err == nil && open && d.original(invitationFile) && matches(token, hashOf(string(secret)))
 }
 
-// admits returns the pairing's request to a browser that has its token, or the one that its passkey or its spare link gives.
-func (d pairingDir) admits(token string) (Request, bool) {
+// knows returns the pairing's request to a browser that has its token, or the one that its passkey or its spare link gives.
+func (d pairingDir) knows(token string) (Request, bool) {
 	p, err := d.paired()
 	if err != nil || matches(token, p.Token) {
 		return p.Request, err == nil
@@ -141,9 +149,17 @@ func (d pairingDir) pair(r Request, token string) error {
 	if len(token) < minToken {
 		return fmt.Errorf("%w: a token has at least %d characters", wire.ErrMalformed, minToken)
 	}
-	err := store.CreateFile(d.file(pairingFile), wire.Encode(pairing{Version: pairingVersion, Request: r, Token: hashOf(token)}))
-	if err != nil {
+	if d.restored() {
+		if err := d.dropBrowser(); err != nil {
+			return err
+		}
+	}
+	content := wire.Encode(pairing{Version: pairingVersion, Request: r, Token: hashOf(token)})
+	if err := d.mark(pairingFile, content); err != nil {
 		return err
 	}
-	return d.remove(invitationFile)
+	if err := store.CreateFile(d.file(pairingFile), content); err != nil {
+		return err
+	}
+	return d.revoke(invitationFile)
 }

@@ -83,7 +83,7 @@ func (d pairingDir) keepACopy(v vault) error {
 func Recover(dir string) error {
 	d := pairingDir(dir)
 	p, err := d.paired()
-	if err != nil {
+	if err = errors.Join(err, d.adopt()); err != nil {
 		return err
 	}
 	v, err := d.soundVault(vaultFile, p.Request.Desk.Admin, p.Request.Log)

@@ -46,13 +46,30 @@ func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
 	return r.call("POST vault", browserToken, r.deposit(v.Revision+1, signed.Bundle)), signed
 }
 
-// restore moves the desk to a copy of a directory.
+// restore moves the desk to a copy of a directory, and opens its new link in the browser.
 func (r *room) restore(backup string) {
-	made := store.Born(r.t.TempDir())
-	for later := false; !later; later = made.IsZero() || store.Born(string(r.pairingDir)).After(made) { // files' times are coarse
-		r.pairingDir = pairingDir(r.t.TempDir())
-	}
+	r.moveTo(backup)
+	r.openLink()
+	r.want(http.StatusOK, "GET hello", browserToken, "")
+}
+
+func (r *room) openLink() {
+	var err error
+	r.opened, err = r.pairingDir.invitation()
+	r.must(err)
+}
+
+func (r *room) moveTo(backup string) {
+	r.letTheClockTick()
+	r.pairingDir = pairingDir(r.t.TempDir())
 	r.must(os.CopyFS(string(r.pairingDir), os.DirFS(backup)))
+}
+
+// letTheClockTick returns once a new file is younger than all before it. Files' times are coarse.
+func (r *room) letTheClockTick() {
+	for made := store.Born(r.t.TempDir()); !made.IsZero() && !store.Born(r.t.TempDir()).After(made); {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func TestABackupMadeJustAfterRecoveringIsACopy(t *testing.T) {

@@ -2,8 +2,19 @@
 import { el } from "./common/dom.js";
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
-import { action, display, field } from "./ui.js";
+import { action, display, field, sentence } from "./ui.js";
 import { desk, forRecovery, recover, signer } from "./wallet.js";
+
+const unlessUnknown = (error) => (error.status === 401 ? null : Promise.reject(error));
+
+// greet returns the desk's greeting if a link can still pair a key. A restored desk first lets its own browser back in by that link.
+export async function greet(invitation) {
+  if (!/^\w+$/.test(invitation)) return null;
+  const hello = await desk("hello", { token: invitation }).catch(unlessUnknown);
+  if (!hello?.restored) return hello;
+  await put({ link: invitation });
+  return (await desk("hello").catch(unlessUnknown)) ? null : hello;
+}
 
 // pair gives the desk the key that was made for an invitation, and reports whether there is one. It is safe to repeat.
 export async function pair(invitation) {
@@ -14,7 +25,7 @@ export async function pair(invitation) {
 }
 
 // enrol calls done once this browser holds a key for the invitation. It makes only one, since the desk may have paired with it.
-export async function enrol(invitation, { admin, log }, done) {
+export async function enrol(invitation, { admin, log, restored }, done) {
   const words = field("Passphrase, 12+ characters", { type: "password", autocomplete: "new-password" });
   const again = field("The same again", { type: "password", autocomplete: "new-password" });
   const earlier = await get("key");
@@ -27,6 +38,10 @@ export async function enrol(invitation, { admin, log }, done) {
     navigator.storage.persist();
   }).then(done);
   display(
+    restored && el("div.card",
+      el("h3", "Your desk was restored from a backup"),
+      el("p", "If you have lost a phone since you made your key, make a new key below. Otherwise unlock the one that you have, or open your spare link in this browser."),
+      action("button.good", "Unlock with my passkey", () => recover().then(done))),
     el("div.card",
       el("h3", `Make the key of ${admin}`),
       el("p", "The key is made here, and signs only when you unlock it."),
@@ -50,6 +65,8 @@ export function showLocked(done) {
     action("button.good", "Unlock with my passkey", () => recover().then(done)),
     el("p.muted", "If you locked it with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
 }
+
+export const showNeedsLink = (why) => display(el("div.card", el("h3", "You need a new link"), el("p", sentence(why))));
 
 export function showRequest(request, key, spare) {
   spare.querySelector("details")?.setAttribute("open", "");

@@ -1,7 +1,7 @@
 // The page is a function of its address and the desk's last state, which it asks for again and again.
 import { labels, showCards } from "./cards.js";
 import { count, el, link, nothing } from "./common/dom.js";
-import { enrol, pair, showLocked, showRequest, spareLink } from "./enrol.js";
+import { enrol, greet, pair, showLocked, showNeedsLink, showRequest, spareLink } from "./enrol.js";
 import * as passkey from "./passkey.js";
 import { get } from "./storage.js";
 import { action, alert, alerted, askPassphrase, display, explain, field } from "./ui.js";
@@ -137,7 +137,7 @@ async function show(name, draw) {
 async function refresh() {
   const invitation = address().get("pair");
   if (invitation) {
-    const hello = await desk("hello", { token: invitation }).catch((error) => (error.status === 401 ? null : Promise.reject(error)));
+    const hello = await greet(invitation);
     if (hello && !(await pair(invitation))) return show(invitation, () => enrol(invitation, hello, () => wake()));
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
@@ -181,6 +181,7 @@ async function refresh() {
 async function fail(error) {
   synced = false;
   if (error.status === 401) return show("locked", () => showLocked(() => wake()));
+  if (error.status === 423) return show("needs link", () => showNeedsLink(error.message));
   if (error.status === 403) return show("request", async () => showRequest((await desk("hello")).request, await get("key"), spare));
   if (error.final) {
     told = undefined;

@@ -25,7 +25,7 @@ export function signer(method, args, snapshot) {
 
 // request gives up on a desk that falls silent, before its answer or in the middle, but lets a long answer take its time.
 export async function request(path, { token, body, held, patience = 20000, timer = new AbortController() } = {}) {
-  const headers = { authorization: `Bearer ${token ?? (await get("token"))}`, "if-none-match": held ?? '""' };
+  const headers = { authorization: `Bearer ${token ?? (await get("token"))}`, "qmesh-link": (await get("link")) ?? "", "if-none-match": held ?? '""' };
   let timeout, response, data;
   const wait = () => {
     clearTimeout(timeout);
