@@ -50,6 +50,15 @@ func (k *Keeper) Muster(wanted bool) Muster {
 	return k.muster.count
 }
 
+// Silent returns the devices for which a muster still waits.
+func (k *Keeper) Silent() []wire.Key {
+	if !k.mustering() {
+		return nil
+	}
+	_, unsettled := k.countMuster()
+	return unsettled
+}
+
 func (k *Keeper) mustering() bool { return k.muster.wanted && k.forgetful() }
 
 func (k *Keeper) noteMustered(from wire.Key, s Standing) {

@@ -7,26 +7,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 )
 
-// This is expected to fail: it passes while the bug shows. All that can be asked is just as it would be if the lost entry had never been made.
-func TestKnownIssueALossIsUnseenIfTheVoteRecordsAreAsOld(t *testing.T) {
-	m := newMesh(t, 1, 2)
-	gateways, laptops := m.clinics(1, 2)
-	g, backup := gateways[0], gateways[0].disk.Backup()
-	lost, rival := chaintest.Child(m.org.Head, m.org.Add(newcomer("lost"))), m.opener()
-	g.voteInTurn(lost, g.time().Wall, m.org.Admins[:5]...)
-	m.await("the laptop accepts it", time.Minute, func() bool { return laptops[0].view.Head == lost.Hash })
-	laptops[0].crash()
-	g.restore(backup)
-	for _, admin := range m.org.Admins {
-		_, _ = g.Forgot(g.time(), admin.Public())
-	}
-	g.voteInTurn(rival, g.time().Wall, m.org.Admins[:5]...)
-	if !m.run(time.Minute, func() bool { return g.view.Head == rival.Hash }) {
-		t.Error("the bug is gone: it seals no rival")
-	}
-}
-
-// This is expected to fail too. The others answer just as they would if the laptop that is off knew of no removal.
+// This is expected to fail: it passes while the bug shows. The others answer just as they would if the laptop that is off knew of no removal.
 func TestKnownIssueAStolenVoucherAndAStaleOneProveARestoredOne(t *testing.T) {
 	m := newMesh(t, 3, 2)
 	gateways, laptops := m.clinics(3, 2)
