@@ -87,22 +87,13 @@ func mayMove(before, after *roster.Roster) iter.Seq2[*roster.Member, *roster.Mem
 }
 
 // MovesTogether returns the grave moves that two groups of changes make together, and neither makes alone.
-func MovesTogether(r *roster.Roster, some, others []roster.Change) []Move {
-	if len(some) == 0 || len(others) == 0 {
-		return nil
-	}
-	apply := func(next *roster.Roster, changes []roster.Change) *roster.Roster {
-		for _, c := range changes {
-			next, _ = next.Continue(r.Authority(), c) // what cannot be done moves nothing
-		}
-		return next
-	}
-	theirs := apply(r, others)
-	together := slices.DeleteFunc(Moves(r, apply(theirs, some)), func(m Move) bool { return !m.Grave })
+// It takes the rosters after each group, and after both.
+func MovesTogether(r, ours, theirs, both *roster.Roster) []Move {
+	together := slices.DeleteFunc(Moves(r, both), func(m Move) bool { return !m.Grave })
 	if len(together) == 0 {
 		return nil
 	}
-	alone := slices.Concat(Moves(r, apply(r, some)), Moves(r, theirs))
+	alone := slices.Concat(Moves(r, ours), Moves(r, theirs))
 	return slices.DeleteFunc(together, func(m Move) bool {
 		return slices.ContainsFunc(alone, func(other Move) bool { return reflect.DeepEqual(m, other) })
 	})

@@ -64,10 +64,13 @@ func (d *draft) giveAliases(parent *Roster) {
 	if unchanged || d.Format() < 3 {
 		return
 	}
-	d.settings.Aliases = slices.Clone(d.settings.Aliases)
 	for _, m := range slices.Clone(d.routers) {
 		for _, route := range m.Routes {
-			if _, has := d.Alias(m, route); (!has || d.misleads(parent, m, route)) && len(d.settings.Aliases) < MaxAliases {
+			alias, has := d.Alias(m, route)
+			if has && alias.Network == m.Networks[0] {
+				continue
+			}
+			if (!has || d.misleads(parent, m, route)) && len(d.settings.Aliases) < MaxAliases {
 				d.giveAlias(m.Networks[0], route)
 			}
 			if d.misleads(parent, m, route) {
@@ -111,7 +114,7 @@ func (d *draft) giveAlias(network string, subnet netip.Prefix) {
 	for pool := range d.drawnOn("") {
 		if block, ok := pool.nextBlock(subnet.Bits()); ok {
 			at, _ := d.aliasIndex(network, subnet)
-			d.settings.Aliases = slices.Insert(d.settings.Aliases, at, Alias{Network: network, Subnet: subnet, Range: block})
+			d.settings.Aliases = slices.Insert(slices.Clip(d.settings.Aliases), at, Alias{Network: network, Subnet: subnet, Range: block})
 			pool.Floor = block.Addr()
 			return
 		}

@@ -2,12 +2,9 @@ package roster
 
 import (
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"qmesh/internal/base/trie"
-	"qmesh/internal/base/wire"
 )
 
 // A Conflict is a part of one change that does not take effect as written once another has landed.
@@ -20,39 +17,15 @@ type Conflict struct {
 // Conflicts compares each of the first n of some changes with all the others, as they would land after r.
 // It judges a change with no revision as if it had one, though that takes effect as written.
 func (r *Roster) Conflicts(changes []Change, n int) (found []Conflict) {
-	withRevision, claims, claimants := make([]Change, len(changes)), make([]map[string]bool, len(changes)), map[string][]int{}
-	for i := range changes {
-		withRevision[i] = r.withRevision(changes[i])
-		claims[i] = r.claims(&withRevision[i])
-		for subject := range claims[i] {
-			claimants[subject] = append(claimants[subject], i)
-		}
-	}
+	contest := r.newContest(changes)
 	for i := range n {
-		related := map[int]bool{}
-		for subject, takes := range claims[i] {
-			for _, j := range claimants[subject] {
-				related[j] = related[j] || j > i && (takes || claims[j][subject])
-			}
-		}
-		for _, j := range slices.Sorted(maps.Keys(related)) {
-			if related[j] && !undoes(&changes[i], &changes[j]) && !undoes(&changes[j], &changes[i]) {
+		for _, j := range contest.rivalsOf(i) {
+			if j > i && !undoes(&changes[i], &changes[j]) && !undoes(&changes[j], &changes[i]) {
 				found = append(found, r.conflict(changes, i, j)...)
 			}
 		}
 	}
 	return found
-}
-
-// Related reports whether two changes have a subject in common, over which they might conflict.
-func (r *Roster) Related(a, b *Change) bool {
-	theirs := r.claims(b)
-	for subject := range r.claims(a) {
-		if _, ok := theirs[subject]; ok {
-			return true
-		}
-	}
-	return false
 }
 
 func undoes(u, c *Change) bool { return u.Nonce == UndoNonce(c.ID()) }
@@ -110,69 +83,6 @@ func (r *Roster) Difference(c Change) Change {
 		}
 	}
 	return c
-}
-
-// claims returns what a change depends on, and with true what it takes away or takes for itself.
-// Two changes can conflict only over a subject that both have and one takes.
-func (r *Roster) claims(c *Change) map[string]bool {
-	all := map[string]bool{}
-	claim := func(takes bool, kind string, subject ...any) {
-		key := kind + fmt.Sprintf("%v", subject)
-		all[key] = all[key] || takes
-	}
-	only := func(has, takes bool, kind string, subject ...any) {
-		if has {
-			claim(takes, kind, subject...)
-		}
-	}
-	for _, e := range c.Networks {
-		only(e.EditsRules(), len(e.Revoke) > 0 || e.Open || e.Only, "rules", e.Name)
-		only(e.Range.IsValid(), true, "subnets")
-	}
-	for _, key := range c.Remove {
-		claim(true, "device", key)
-		only(r.Authority().IsVoucher(key), true, "vouchers")
-	}
-	for _, m := range c.Add {
-		old := c.Replaced(m.Key)
-		only(old != wire.Key{}, true, "device", old)
-		claim(true, "device", m.Key)
-		claim(true, "name", m.Name)
-		claim(true, "tunnel", PhoneKey(m.Tunnel))
-		only(m.Phone(), false, "device", m.Via)
-		only(len(m.Routes) > 0, true, "subnets")
-	}
-	for _, e := range c.Edit {
-		m, member := r.Member(e.Key)
-		claim(false, "device", e.Key)
-		only(e.Via != wire.Key{}, false, "device", e.Via)
-		only(e.Via != wire.Key{}, true, "gateway", e.Key)
-		only(e.Expires != 0, true, "expiry", e.Key)
-		only(e.Owner != nil, true, "owner", e.Key)
-		only(len(e.Leave)+len(e.Join) > 0, len(e.Leave) > 0, "networks", e.Key)
-		only(len(e.DropRoutes)+len(e.AddRoutes) > 0 || member && len(m.Routes) > 0 && len(e.Join) > 0, true, "subnets")
-		only(len(e.AddRoutes) > 0, true, "networks", e.Key)
-		if e.Standby != nil {
-			claim(true, "device", e.Standby.Gateway)
-			claim(true, "device", e.Key)
-		}
-		for _, tag := range slices.Concat(e.Untag, e.Tag) {
-			claim(slices.Contains(e.Untag, tag), "tag", e.Key, tag)
-		}
-	}
-	for _, key := range c.Revoked() {
-		claim(true, "delegate", key)
-	}
-	for _, key := range c.AddVouchers {
-		claim(false, "device", key)
-	}
-	only(len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil, true, "vouchers")
-	only(len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil, true, "admins")
-	only(c.Lease != 0, true, "lease")
-	only(c.Quarantine != nil, true, "quarantine")
-	only(c.Panel != nil, true, "panel")
-	only(c.Suffix != "", true, "suffix")
-	return all
 }
 
 // SameAccess reports whether two rosters have the same members, rules, admins, vouchers

@@ -109,10 +109,17 @@ func (d *draft) reportUnlike(before map[wire.Key]pair, c *Change) {
 	if len(c.Edit)+len(c.Add) == 0 {
 		return
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(d.pairs), wire.Key.Compare) {
+	var unlike []wire.Key
+	for key, p := range d.pairs {
+		if !p.inForce {
+			unlike = append(unlike, key)
+		}
+	}
+	slices.SortFunc(unlike, wire.Key.Compare)
+	for _, key := range unlike {
 		was, paired := before[key]
 		gateway, member := d.Member(key)
-		if now := d.pairs[key]; member && !now.inForce && (was.inForce || !paired) {
+		if now := d.pairs[key]; member && (was.inForce || !paired) {
 			d.report("device "+now.standby.Name, fmt.Errorf("%w: it stands by for %s only while both have the same home network, other networks and tags; "+
 				"'qmesh edit' can change both at once", ErrInvalid, gateway.Name))
 		}

@@ -3,7 +3,6 @@ package signer
 import (
 	"cmp"
 	"fmt"
-	"sync"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -14,8 +13,6 @@ import (
 
 // A forecast is what the changes that wait would come to, in the order in which they wait.
 type forecast struct {
-	// of is the survey that it was made from.
-	of *Situation
 	// faults says, by id, why an item must not be approved.
 	faults map[wire.Hash]error
 	after  roster.Forecast
@@ -43,28 +40,23 @@ func (b *board) makeForecast(waiting []Item) forecast {
 // Misapplied refuses an undecided item that the log would not apply as it is shown, after those that wait ahead of it,
 // or that would keep a leaver in or suspend a device again. It holds up no other removal, and no change of who may sign or seal that the others have to wait for.
 func (s *Session) Misapplied(item Item) error {
-	return s.misapplied(item, s.Beside, func() forecast {
-		if s.surveyed == nil || s.forecast.of != s.surveyed {
-			s.forecast = s.makeForecast(s.Beside())
-			s.forecast.of = s.surveyed
-		}
-		return s.forecast
-	})
+	return s.misapplied(item, s.currentQueue())
 }
 
-func (b *board) misapplied(item Item, beside func() []Item, foresee func() forecast) error {
+func (b *board) misapplied(item Item, q *queue) error {
 	c := item.Change()
 	if item.Settled() || item.Reseat || b.Frozen {
 		return nil
 	}
-	if err := cmp.Or(b.outlastsALeaver(c, beside), b.losesARelease(c), b.missesItsHome(item, beside),
-		b.endsAPairTooSoon(item, beside), missesASeat(b.Tip.Roster, &c), b.endsARenewal(item, beside), b.crossesInAnOldFormat(item, beside)); err != nil {
+	beside := func() []Item { return q.items }
+	if err := cmp.Or(b.outlastsALeaver(c, q), b.losesARelease(c), b.missesItsHome(item, q),
+		b.endsAPairTooSoon(item, q), missesASeat(b.Tip.Roster, &c), b.endsARenewal(item, beside), b.crossesInAnOldFormat(item, beside)); err != nil {
 		return err
 	}
 	if len(c.Remove) > 0 || c.Seen == 0 {
 		return nil
 	}
-	f := foresee()
+	f := q.forecast()
 	err, waits := f.faults[item.id]
 	if !waits {
 		_, err = f.after.Then(c)
@@ -74,10 +66,10 @@ func (b *board) misapplied(item Item, beside func() []Item, foresee func() forec
 
 // AdviseAgainst says of each Misapplied one among some waiting items why it is refused, and makes rejecting it the next step.
 func AdviseAgainst(l *chain.Ledger, waiting, items []Item) {
-	b, beside := read(safety.Read(l), names{}), lists.Filter(waiting, Item.competes)
-	foresee := sync.OnceValue(func() forecast { return b.makeForecast(beside) })
+	b := read(safety.Read(l), names{})
+	q := b.newQueue(lists.Filter(waiting, Item.competes))
 	for i := range items {
-		if err := b.misapplied(items[i], func() []Item { return beside }, foresee); err != nil {
+		if err := b.misapplied(items[i], q); err != nil {
 			items[i].say("It cannot be approved: %v.", err)
 			items[i].Next = rejecting(items[i].ID)
 		}

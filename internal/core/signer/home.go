@@ -10,7 +10,7 @@ import (
 
 // missesItsHome refuses a change that takes a device out of its home network, if another that waits could land first and so give it
 // another home than was shown. The home decides the device's name, and which clinic's machines its plain addresses lead to.
-func (b *board) missesItsHome(item Item, beside func() []Item) error {
+func (b *board) missesItsHome(item Item, q *queue) error {
 	r, c := b.Tip.Roster, item.Change()
 	moves := lists.Filter(r.Forward(&c).Edit, func(e roster.MemberEdit) bool {
 		m, member := r.Member(e.Key)
@@ -20,9 +20,9 @@ func (b *board) missesItsHome(item Item, beside func() []Item) error {
 		return nil
 	}
 	joins := func(e roster.MemberEdit) bool { return len(e.Join) > 0 }
-	others := lists.Filter(beside(), func(o Item) bool {
+	others := lists.Filter(q.alongside(item), func(o Item) bool {
 		ordered := slices.Contains(c.Follows, o.id) || slices.Contains(o.Change().Follows, item.id)
-		return o.id != item.id && !ordered && slices.ContainsFunc(o.Change().Edit, joins)
+		return !ordered && slices.ContainsFunc(o.Change().Edit, joins)
 	})
 	shown, _ := r.Apply(c)
 	for _, other := range others {

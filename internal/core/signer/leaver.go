@@ -15,16 +15,20 @@ import (
 
 // outlastsALeaver refuses a change that gives a person a device, if the removal of
 // all that person's devices was not accepted when the change was made, and misses that one.
-func (b *board) outlastsALeaver(c roster.Change, beside func() []Item) error {
+func (b *board) outlastsALeaver(c roster.Change, q *queue) error {
 	if len(c.Add)+len(c.Edit) == 0 {
 		return nil
 	}
-	rivals, waiting := savedSince(b.Ledger, b.Tip, c.Base), []roster.Change{c}
-	for _, item := range beside() {
-		rivals, waiting = append(rivals, savedChange{item.Change(), item.id}), append(waiting, item.Change())
+	rivals := append(lists.Filter(q.savedSince(c.Base), savedChange.givesAReason), q.leavers()...)
+	if len(rivals) == 0 {
+		return nil
 	}
-	given := givenBy(b.Tip.Roster, c, waiting)
-	for _, rival := range lists.Filter(rivals, func(rival savedChange) bool { return rival.Reason != "" && len(rival.Remove) > 0 }) {
+	owners := q.owners()
+	if slices.ContainsFunc(c.Add, func(m roster.Member) bool { _, waits := owners[m.Key]; return !waits }) { // it is only being proposed
+		owners = FutureOwners(b.Tip.Roster, append([]roster.Change{c}, lists.Map(q.items, Item.Change)...))
+	}
+	given := givenBy(b.Tip.Roster, c, owners)
+	for _, rival := range rivals {
 		removed := lists.Set(rival.Remove)
 		for _, m := range given {
 			if removal.SaysLeft(rival.Reason, m.Owner) && !removed[m.Key] {
@@ -36,9 +40,10 @@ func (b *board) outlastsALeaver(c roster.Change, beside func() []Item) error {
 	return nil
 }
 
-// givenBy returns the devices that one of the waiting changes adds or hands on, each with its name and future owner.
-func givenBy(r *roster.Roster, c roster.Change, waiting []roster.Change) (given []roster.Member) {
-	owners := FutureOwners(r, waiting)
+func (c savedChange) givesAReason() bool { return c.Reason != "" && len(c.Remove) > 0 }
+
+// givenBy returns the devices that a change adds or hands on, each with its name and future owner.
+func givenBy(r *roster.Roster, c roster.Change, owners map[wire.Key]string) (given []roster.Member) {
 	for _, m := range c.Add {
 		m.Owner = owners[m.Key]
 		given = append(given, m)

@@ -22,6 +22,8 @@ type Options struct {
 	// Unvouched means that the vouchers may be waiting after a restore. They take new votes for the admins' word that
 	// nothing was lost, which no delegate may have agents give. So a record that serves one signs orders, and no new vote.
 	Unvouched bool
+	// OrdersOnly signs orders and approvals, and leaves the votes to a later round, so that no removal waits for a long queue's.
+	OrdersOnly bool
 }
 
 // A Result is what one round of signing did.
@@ -49,7 +51,7 @@ func (s *Session) Sign(o Options) (Result, error) {
 	if !errors.As(err, new(safety.KeyError)) {
 		err = cmp.Or(s.signApprovals(), err)
 	}
-	abstains := o.Unvouched && s.Record.ServesADelegate()
+	abstains := o.OrdersOnly || o.Unvouched && s.Record.ServesADelegate()
 	for more := !abstains; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
 		r.Held = cmp.Or(r.Held, err)
 		more, err = s.step(o, &r)

@@ -1,7 +1,6 @@
 package signer_test
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -56,20 +55,5 @@ func TestAThirdChangeHidesNothingThatTwoGiveTogether(t *testing.T) {
 		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 			t.Errorf("beside a change that %s: %q", name, got)
 		}
-	}
-}
-
-// This passes while the bug shows.
-func TestKnownIssueEachPreviewAppliesEveryWaitingChange(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	work := func(waiting int) float64 {
-		var others []roster.Change
-		for i := range waiting {
-			others = append(others, roster.Change{Networks: []roster.NetworkEdit{{Name: fmt.Sprint("far-", i), Allow: []roster.Rule{{}}}}})
-		}
-		return testing.AllocsPerRun(3, func() { signer.PreviewBeside(w.mesh.Roster(), []roster.Change{w.tag(laptop, "x")}, others) })
-	}
-	if few, many := work(4), work(200); many < 5*few {
-		t.Errorf("the bug is gone: a preview makes %v allocations beside 4 changes, and %v beside 200", few, many)
 	}
 }

@@ -1,7 +1,7 @@
 package signer
 
 import (
-	"reflect"
+	"iter"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -12,25 +12,83 @@ import (
 
 // PreviewTogether says what some changes would do only together with others that wait.
 func PreviewTogether(r *roster.Roster, approved, waiting []Item) []string {
-	bearing := func(items []Item) (changes []roster.Change) {
-		for _, item := range items {
-			if c := item.Change(); item.Stage != Saved && !item.Rejected && len(c.Edit)+len(c.Networks)+len(c.Add) > 0 {
-				changes = append(changes, c)
-			}
-		}
-		return changes
-	}
-	ours := func(item Item) bool {
-		return slices.ContainsFunc(approved, func(a Item) bool { return a.id == item.id })
-	}
-	return PreviewBeside(r, bearing(approved), bearing(slices.DeleteFunc(slices.Clone(waiting), ours)))
+	ours := lists.Set(lists.Map(approved, Item.Hash))
+	others := lists.Filter(waiting, func(item Item) bool { return item.shapesAccess() && !ours[item.id] })
+	return PreviewBeside(r, lists.Map(lists.Filter(approved, Item.shapesAccess), Item.Change), lists.Map(others, Item.Change))
+}
+
+// shapesAccess reports whether an item may yet land, and alter who reaches what by more than a removal.
+func (i Item) shapesAccess() bool {
+	c := i.Change()
+	return i.Stage != Saved && !i.Rejected && len(c.Edit)+len(c.Networks)+len(c.Add) > 0
 }
 
 // PreviewBeside names the plain addresses that two groups of changes move, and the access that they give, where neither does alone.
 func PreviewBeside(r *roster.Roster, ours, others []roster.Change) []string {
-	p := previewer{before: r}
-	p.gainsTogether(ours, others)
-	for _, move := range policy.MovesTogether(r, lists.Filter(ours, mayMove), lists.Filter(others, mayMove)) {
+	return backdrop{r, r, r}.preview(ours, others)
+}
+
+// EachTogether yields every item that waits, with its PreviewTogether beside all the rest. Those with a lower rank come early.
+// It applies each change about log n times, where previewing the items one by one would apply it n times.
+func EachTogether(r *roster.Roster, waiting []Item, rank func(Item) int) iter.Seq2[Item, []string] {
+	return func(yield func(Item, []string) bool) {
+		var shaping []Item
+		for _, item := range waiting {
+			if item.shapesAccess() {
+				shaping = append(shaping, item)
+			} else if !yield(item, nil) {
+				return
+			}
+		}
+		groups := lists.Map(r.Groups(lists.Map(shaping, Item.Change)), func(places []int) []Item {
+			return lists.Map(places, func(i int) Item { return shaping[i] })
+		})
+		slices.SortStableFunc(groups, func(a, b []Item) int { return slices.Min(lists.Map(a, rank)) - slices.Min(lists.Map(b, rank)) })
+		backdrop{r, r, r}.each(groups, yield)
+	}
+}
+
+// A backdrop is what some of the waiting changes make of a roster: as they are written, and with only their grants.
+type backdrop struct{ before, written, granted *roster.Roster }
+
+// each relies on changes of different groups having the same effect in any order.
+func (b backdrop) each(groups [][]Item, yield func(Item, []string) bool) (more bool) {
+	if half := len(groups) / 2; half > 0 {
+		return b.with(groups[half:]).each(groups[:half], yield) && b.with(groups[:half]).each(groups[half:], yield)
+	}
+	group := slices.Concat(groups...)
+	changes := lists.Map(group, Item.Change)
+	for i, item := range group {
+		if !yield(item, b.preview(changes[i:i+1], slices.Concat(changes[:i], changes[i+1:]))) {
+			return false
+		}
+	}
+	return true
+}
+
+func (b backdrop) with(groups [][]Item) backdrop {
+	changes := lists.Map(slices.Concat(groups...), Item.Change)
+	return backdrop{b.before, b.apply(b.written, changes), b.apply(b.granted, lists.Map(changes, grantsOf))}
+}
+
+// apply gives each change an entry's budget. What cannot be done gives and moves nothing.
+func (b backdrop) apply(r *roster.Roster, changes []roster.Change) *roster.Roster {
+	for _, c := range changes {
+		r, _ = r.Continue(b.before.Authority(), c)
+	}
+	return r
+}
+
+// preview is PreviewBeside, where the backdrop's changes are among the others.
+func (b backdrop) preview(ours, others []roster.Change) []string {
+	p := previewer{before: b.before}
+	p.gainsTogether(b, ours, others)
+	ours, others = lists.Filter(ours, mayMove), lists.Filter(others, mayMove)
+	if len(ours) == 0 || len(others) == 0 && b.written == b.before {
+		return p.lines
+	}
+	theirs := b.apply(b.written, others)
+	for _, move := range policy.MovesTogether(b.before, b.apply(b.before, ours), theirs, b.apply(theirs, ours)) {
 		p.say("WARNING: together with the other changes that wait, for %s, %s", some(move.Devices), move.Text)
 	}
 	return p.lines
@@ -41,7 +99,7 @@ func mayMove(c roster.Change) bool {
 }
 
 // gainsTogether covers a rule that asks for two things of a device, such as a tag and a network, and a rule that waits itself.
-func (p *previewer) gainsTogether(ours, others []roster.Change) {
+func (p *previewer) gainsTogether(b backdrop, ours, others []roster.Change) {
 	var devices []wire.Key
 	for _, c := range ours {
 		devices = append(devices, p.shaped(c)...)
@@ -50,21 +108,13 @@ func (p *previewer) gainsTogether(ours, others []roster.Change) {
 	others = lists.Filter(others, func(c roster.Change) bool {
 		return len(c.Networks) > 0 || slices.ContainsFunc(p.shaped(c), func(key wire.Key) bool { return own[key] })
 	})
-	if len(devices) == 0 || len(others) == 0 {
+	if len(devices) == 0 || len(others) == 0 && b.written == b.before {
 		return
 	}
-	apply := func(r *roster.Roster, changes []roster.Change) *roster.Roster {
-		r, _ = r.Continue(p.before.Authority(), changes...) // what cannot be done gives nothing
-		return r
-	}
 	// Any of the others may never land, so what one would take away is shown too.
-	outcomes := [][]roster.Change{others}
-	if grants := lists.Map(others, grantsOf); !reflect.DeepEqual(grants, others) {
-		outcomes = append(outcomes, grants)
-	}
-	alone, told := apply(p.before, ours), map[wire.Key]bool{}
-	theirs := lists.Map(outcomes, func(changes []roster.Change) *roster.Roster { return apply(p.before, changes) })
-	both := lists.Map(theirs, func(r *roster.Roster) *roster.Roster { return apply(r, ours) })
+	theirs := []*roster.Roster{b.apply(b.written, others), b.apply(b.granted, lists.Map(others, grantsOf))}
+	both := lists.Map(theirs, func(r *roster.Roster) *roster.Roster { return b.apply(r, ours) })
+	alone, told := b.apply(p.before, ours), map[wire.Key]bool{}
 	previewEach(p, devices, func(key wire.Key) {
 		holder := both[0].Holder(key)
 		if told[holder] {
@@ -72,7 +122,7 @@ func (p *previewer) gainsTogether(ours, others []roster.Change) {
 		}
 		told[holder] = true
 		var gains []string
-		for i := range outcomes {
+		for i := range theirs {
 			shown := slices.Concat(gains, parts(p.before, key), parts(alone, alone.Holder(key)), parts(theirs[i], theirs[i].Holder(key)))
 			gains = append(gains, lists.Without(parts(both[i], both[i].Holder(key)), shown)...)
 		}

@@ -10,7 +10,7 @@ import (
 
 // endsAPairTooSoon refuses to withdraw a pair's last subnet while it could land ahead of a change that gives it another.
 // A gateway with no subnet loses its standby, and the new subnet would not bring that back.
-func (b *board) endsAPairTooSoon(item Item, beside func() []Item) error {
+func (b *board) endsAPairTooSoon(item Item, q *queue) error {
 	r, c := b.Tip.Roster, item.Change()
 	drops := lists.Filter(r.Forward(&c).Edit, func(e roster.MemberEdit) bool { return len(e.DropRoutes) > 0 && hasStandby(r, e) })
 	if len(drops) == 0 || item.fresh { // it may be proposed, and wait
@@ -18,8 +18,8 @@ func (b *board) endsAPairTooSoon(item Item, beside func() []Item) error {
 	}
 	adds := func(e roster.MemberEdit) bool { return len(e.AddRoutes) > 0 }
 	alone, _ := r.Apply(c)
-	for _, other := range beside() {
-		if other.id == item.id || !slices.ContainsFunc(other.Change().Edit, adds) {
+	for _, other := range q.alongside(item) {
+		if !slices.ContainsFunc(other.Change().Edit, adds) {
 			continue
 		}
 		behind, _ := r.Apply(other.Change(), c)

@@ -23,9 +23,28 @@ type Exception struct {
 
 // Routine returns what approving all that waits covers, and what that leaves out and the owner is to be told of.
 func (s *Session) Routine() (covered []Item, exceptions []Exception) {
+	return s.routine(func(Item) bool { return true })
+}
+
+// RoutineRemovals is Routine for the Urgent items alone. It does not work through the others.
+func (s *Session) RoutineRemovals() (covered []Item, exceptions []Exception) {
+	return s.routine(func(item Item) bool { return item.Urgent(s.Ledger) })
+}
+
+// Urgent reports whether an item would cut off a device that still has its access. Every tool shows and signs those first.
+func (i Item) Urgent(l *chain.Ledger) bool { return len(i.CutsOff(l)) > 0 }
+
+// routine judges the items that are asked about. It takes each of the others to be approved in its turn.
+func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []Exception) {
 	sit := s.Survey()
-	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, sit.Waiting), s.approvedItems()
+	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, lists.Filter(sit.Waiting, asked)), s.approvedItems()
 	for _, item := range sit.Waiting {
+		if !asked(item) {
+			if item.competes() && !item.Approved && !item.Settled() {
+				ahead = append(ahead, item)
+			}
+			continue
+		}
 		if item.Stage == Saved || item.Rejected && item.Order == nil {
 			continue
 		}

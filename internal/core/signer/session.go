@@ -65,6 +65,8 @@ type Session struct {
 	Record *Record
 	// Adopted counts the admin's votes that the ledger held and the record lacked.
 	Adopted int
+	// Begun holds the ids that the same command has approved in a round with OrdersOnly. Approving those is not approving again.
+	Begun []wire.Hash
 	// CheckVouchers says why the vouchers may be unable to seal. If set, it is asked before
 	// a vote on the rival of an entry that is saved, or that a reseat adopts. Proposer means that the rival is this admin's draft.
 	CheckVouchers func(proposer bool) error
@@ -79,7 +81,7 @@ type Session struct {
 	dismissed []wire.Key
 	request
 	surveyed *Situation
-	forecast forecast
+	queue    *queue
 	// unpressed and pressed say how this admin can help the decided changes.
 	unpressed, pressed func() help
 	opened             *chain.Node // the tip at which this sitting last proposed on the base
@@ -215,7 +217,7 @@ func (s *Session) Approve(items ...Item) error {
 			s.Press(item)
 			continue
 		}
-		if item.Approved || s.rules.HasApproved(item.id) {
+		if (item.Approved || s.rules.HasApproved(item.id)) && !slices.Contains(s.Begun, item.id) {
 			s.repeated = append(s.repeated, item.id)
 		} else {
 			s.approved, s.decides = append(s.approved, item.id), s.decides || c.OnlyRemoves() || !item.Settled()

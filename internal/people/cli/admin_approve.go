@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
@@ -22,119 +22,6 @@ import (
 const minID = 12
 
 var errNoSuchChange = errors.New("no such change waits on this device")
-
-func (a *app) pendingCommand() *cobra.Command {
-	var keyFile string
-	cmd := a.withJSON(&cobra.Command{
-		Use:   "pending [ID...]",
-		Short: "List the changes that wait, who has signed, and what to do next",
-		Long: `List every change that has not taken effect yet: who has signed it, what has
-happened to it, and the one command that moves it on. Given ids, show those
-changes in full. With --key, also show your own approvals and rejections.`,
-		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
-		Args:    operands("[ID...]"),
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
-			sit, l, err := a.survey(ctx, svc, keyFile)
-			if err != nil {
-				return err
-			}
-			unsaved, err := unsavedChanges(ctx, svc)
-			if err != nil {
-				return err
-			}
-			here, err := svc.Status(ctx) // a tool's ledger holds no bar that it cannot verify
-			if err != nil {
-				return err
-			}
-			for _, device := range here.Outdated {
-				sit.Notes = append(sit.Notes, "WARNING: "+signer.OutdatedWarning(device)+".")
-			}
-			waiting := sit.Waiting
-			open, changes, err := findReports(ctx, svc, ids)
-			if len(ids) == 0 {
-				open, err = openReports(ctx, svc)
-			} else if err == nil {
-				sit.Waiting, err = findItems(waiting, changes)
-			}
-			if err != nil {
-				return err
-			}
-			signer.AdviseAgainst(l, waiting, sit.Waiting)
-			conflicts := signer.Conflicts(l, waiting, sit.Waiting)
-			for i := range sit.Waiting {
-				item := &sit.Waiting[i]
-				if len(ids) > 0 && item.Stage != signer.Saved {
-					effects, _ := signer.Preview(l.Roster(), item.Change())
-					item.Notes = slices.Concat(effects, signer.PassedEnds(l.Roster(), item.Change(), time.Now()), item.Notes)
-				}
-				item.Notes = slices.Concat(item.Notes, conflictLines(conflicts[item.Hash()]))
-			}
-			all := struct {
-				signer.Situation
-				Reports []api.Report `json:"reports"`
-				Unsaved []string     `json:"unsaved,omitempty"`
-			}{removalsFirst(sit), orEmpty(open), unsaved}
-			return report(a, all, func() {
-				a.printReports(open)
-				if len(unsaved) == 0 || len(all.Notes)+len(all.Waiting) > 0 {
-					a.printSituation(all.Situation, len(ids) > 0)
-				}
-				a.printUnsaved(unsaved)
-			})
-		}),
-	})
-	keyFlag(cmd, &keyFile)
-	return cmd
-}
-
-func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (signer.Situation, *chain.Ledger, error) {
-	if keyFile != "" {
-		s, err := a.sit(ctx, svc, keyFile)
-		if err != nil {
-			return signer.Situation{}, nil, err
-		}
-		return s.view.Survey(), s.ledger, nil
-	}
-	l, err := peekLedger(ctx, svc)
-	if err != nil {
-		return signer.Situation{}, nil, err
-	}
-	return signer.Survey(l), l, nil
-}
-
-func (a *app) printSituation(sit signer.Situation, full bool) {
-	for _, note := range sit.Notes {
-		a.printf("%s", note)
-	}
-	if len(sit.Waiting) == 0 {
-		a.printf("No change is waiting.")
-	}
-	for i, item := range sit.Waiting {
-		if i > 0 || len(sit.Notes) > 0 {
-			a.printf("")
-		}
-		a.printf("%s  %s", item.ID, item.Summary)
-		lines := append([]string{signatures(item)}, item.Notes...)
-		if full && len(item.Details) > 1 {
-			lines = slices.Concat(item.Details, lines)
-		}
-		switch {
-		case item.Rejected:
-			lines = append(lines, "You rejected it.")
-		case item.Approved:
-			lines = append(lines, "You approved it.")
-		}
-		if item.Next != "" && (!item.Rejected || item.Outvoted()) {
-			lines = append(lines, "Next: "+item.Next)
-		}
-		if item.Or != "" {
-			lines = append(lines, "Or: "+item.Or)
-		}
-		for _, line := range lines {
-			a.printf("    %s", line)
-		}
-	}
-}
 
 // findItems returns the items that ids name, in the order in which they wait.
 func findItems(waiting []signer.Item, ids []string) ([]signer.Item, error) {
@@ -220,8 +107,8 @@ own way after a race or a split vote. It also votes for whatever a quorum has
 approved, to give that a place in the log. --all leaves out what you have rejected.
 
 A removal takes effect the moment enough admins have approved it, whatever else
-is waiting. The id of a report signs the removal that it asks for. --all covers no
-report.`,
+is waiting. So --all asks about the removals and signs them before it looks at the
+rest. The id of a report signs the removal that it asks for. --all covers no report.`,
 		Example: "  qmesh approve 4be1c07a92d3 --key admin2.key\n  qmesh approve --all --key admin2.key",
 		Args: func(_ *cobra.Command, ids []string) error {
 			if all == (len(ids) > 0) {
@@ -235,14 +122,14 @@ report.`,
 		if err != nil || len(ids) == 0 && !all {
 			return err
 		}
-		d, leftOut, err := s.approvable(ctx, ids, all)
+		if all {
+			return s.approveAll(ctx)
+		}
+		items, err := s.find(ctx, ids)
 		if err != nil {
 			return err
 		}
-		if len(d.approve) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
-			return s.nothingToApprove(ctx, all, leftOut)
-		}
-		return s.decide(ctx, d)
+		return s.approve(ctx, decision{approve: items}, false, 0)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
 	destroyedFlag(cmd, &destroyed)
@@ -264,36 +151,82 @@ func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) e
 	return nil
 }
 
-func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d decision, leftOut int, err error) {
-	var candidates []signer.Item
-	if all {
-		if err := s.recallDismissals(ctx); err != nil {
-			return d, 0, err
-		}
-		candidates, leftOut = s.routine()
-	} else if candidates, err = s.find(ctx, ids); err != nil {
-		return d, 0, err
+// approve signs those of a decision's items that pass every check. LeftOut counts what "approve --all" has passed over so far.
+func (s *sitting) approve(ctx context.Context, d decision, all bool, leftOut int) (err error) {
+	var refused int
+	if d.approve, refused, err = s.approvable(ctx, d.approve, all); err != nil {
+		return err
 	}
+	if len(d.approve)+len(d.begun) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
+		return s.nothingToApprove(ctx, all, leftOut+refused)
+	}
+	return s.decide(ctx, d)
+}
+
+func (s *sitting) approveAll(ctx context.Context) error {
+	if err := s.recallDismissals(ctx); err != nil {
+		return err
+	}
+	begun, err := s.approveRemovalsFirst(ctx)
+	if err != nil {
+		return err
+	}
+	items, leftOut := s.routine()
+	err = s.approve(ctx, decision{approve: items, begun: begun}, true, leftOut)
+	if err != nil && len(begun) > 0 {
+		return fmt.Errorf("the removals are signed, but as for the other changes: %w", err)
+	}
+	return err
+}
+
+// approveRemovalsFirst signs the orders of the removals that "approve --all" covers, if other changes wait too, and returns their ids.
+// It passes over in silence what it cannot sign, which is judged again with the rest.
+func (s *sitting) approveRemovalsFirst(ctx context.Context) (begun []wire.Hash, err error) {
+	urgent := func(item signer.Item) bool { return item.Urgent(s.ledger) }
+	if lists.Every(s.view.Beside(), urgent) {
+		return nil, nil
+	}
+	items, _ := s.view.RoutineRemovals()
+	items = lists.Filter(items, func(item signer.Item) bool { return !item.Approved && s.checkVouchers(ctx, item, false) == nil })
+	if len(items) == 0 {
+		return nil, nil
+	}
+	items = append(items, s.stragglers(items)...)
+	s.notef("Removals come first. The other changes follow once these are signed.")
+	if err := s.decide(ctx, decision{approve: items, ordersOnly: true}); err != nil {
+		return nil, err
+	}
+	if err := s.refresh(ctx); err != nil {
+		return nil, err
+	}
+	return lists.Map(items, signer.Item.Hash), s.recallDismissals(ctx)
+}
+
+func (s *sitting) approvable(ctx context.Context, candidates []signer.Item, all bool) (items []signer.Item, leftOut int, err error) {
 	for _, item := range candidates {
 		switch err := s.checkVouchers(ctx, item, false); {
 		case err == nil:
-			d.approve = append(d.approve, item)
+			items = append(items, item)
 		case all && ctx.Err() == nil:
 			s.notef("Leaving out %s: %s.", item.ID, failureLine(err))
 			leftOut++
 		default:
-			return d, 0, err
+			return nil, 0, err
 		}
 	}
-	stragglers, err := s.view.Stragglers(d.approve)
+	return append(items, s.stragglers(items)...), leftOut, nil
+}
+
+// stragglers returns the removals that finish those of leavers among some items, and says so.
+func (s *sitting) stragglers(items []signer.Item) []signer.Item {
+	stragglers, err := s.view.Stragglers(items)
 	for _, item := range stragglers {
 		s.notef("This also signs %s, since the leaver was given more devices while the removal waited.", item.ID)
 	}
 	if err != nil { // which must not hold up the rest
 		s.notef("WARNING: a leaver was given more devices while the removal waited, and they are NOT removed: %s.", failureLine(err))
 	}
-	d.approve = append(d.approve, stragglers...)
-	return d, leftOut, nil
+	return stragglers
 }
 
 // routine returns what "approve --all" covers, says what it leaves out, and counts how much of that wants a decision.

@@ -31,7 +31,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	if advice, ok := heldAdvice[wire.Reason(held)]; ok {
 		held = withNext(held, "%s", advice)
 	}
-	if held != nil && len(d.approve) > 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
+	if held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
 		return held
 	}
 	waiting, told := s.view.Survey().Waiting, false

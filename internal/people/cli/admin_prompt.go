@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer"
 )
@@ -13,7 +14,7 @@ import (
 // show prints what a decision signs, how access will differ, and what it conflicts with.
 func (s *sitting) show(d decision) {
 	out := bufio.NewWriter(s.Stderr)
-	decided := map[wire.Hash]bool{}
+	decided := lists.Set(d.begun)
 	for _, item := range d.reject {
 		decided[item.Hash()] = true
 		writeLine(out, "Reject %s, and take back any signature on it: %s", item.ID, item.Summary)

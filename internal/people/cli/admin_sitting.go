@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
@@ -68,14 +69,24 @@ type decision struct {
 	approve, reject []signer.Item
 	// proposal means that the command exists to publish its one new change.
 	proposal bool
+	// ordersOnly leaves the votes to a second decision of the same command, whose begun then holds the ids that this one approved.
+	ordersOnly bool
+	begun      []wire.Hash
 	// requests holds the delegates' requests that an agent is to answer.
 	requests []delegation.Request
+}
+
+// news leaves out what the owner has been asked about already.
+func (d decision) news() decision {
+	d.approve = lists.Filter(d.approve, func(item signer.Item) bool { return !slices.Contains(d.begun, item.Hash()) })
+	return d
 }
 
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
 	for _, item := range d.reject {
 		session.Reject(item)
 	}
+	session.Begun, o.OrdersOnly = d.begun, d.ordersOnly
 	if err := session.Approve(d.approve...); err != nil {
 		return signer.Result{}, err
 	}
@@ -262,9 +273,11 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 		return err
 	}
 	s.asked = true
-	s.show(d)
-	if err := s.confirm(ctx, "Sign?"); err != nil {
-		return err
+	if news := d.news(); len(d.begun) == 0 || len(news.approve) > 0 {
+		s.show(news)
+		if err := s.confirm(ctx, "Sign?"); err != nil {
+			return err
+		}
 	}
 	if err := s.key.Unlock(); err != nil {
 		return err
@@ -291,7 +304,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err != nil {
 		return err
 	}
-	return s.conclude(ctx, d, held, barred, <-linked)
+	return s.conclude(ctx, d.news(), held, barred, <-linked)
 }
 
 var (
@@ -306,7 +319,7 @@ func (s *sitting) signInTime(ctx context.Context, d decision, o signer.Options) 
 	if !errors.Is(refusal, chain.ErrMissing) || len(d.approve) == 0 || s.load(ctx) != nil {
 		return result, first, refusal
 	}
-	result, outcome, err := s.sign(ctx, decision{}, o)
+	result, outcome, err := s.sign(ctx, decision{ordersOnly: d.ordersOnly}, o)
 	outcome.Barred = append(outcome.Barred, first.Barred...)
 	if err == nil && slices.ContainsFunc(d.approve, func(item signer.Item) bool { return !s.view.Published(item) }) {
 		err = refusal

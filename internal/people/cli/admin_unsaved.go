@@ -50,12 +50,7 @@ func (s *sitting) tellUnsaved(d decision) {
 	}
 }
 
-// unsavedChanges returns the ids of what waits only for the device's disk, and so is in no ledger that it gives out.
-func unsavedChanges(ctx context.Context, svc api.Service) ([]string, error) {
-	s, err := svc.Status(ctx)
-	return s.Unsaved, err
-}
-
+// printUnsaved names what waits only for the device's disk, and so is in no ledger that it gives out.
 func (a *app) printUnsaved(ids []string) {
 	for _, id := range ids {
 		a.printf("%s  is signed, but NOT saved: this device's disk has not taken it, and a restart would drop it. See 'qmesh status'.", id)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -129,4 +130,45 @@ func everydayCommands(b *testing.B, org *chaintest.Org) {
 	for _, line := range []string{"pending", "status", "rules show clinic-2", "log", "admin list", "devices"} {
 		r.measure(b, strings.Fields(line)[0], func() string { return line })
 	}
+}
+
+// BenchmarkTheftBehindAQueue times the commands among 9,800 devices and 140 pairs, with a removal at the end of a queue of chores.
+// Its theft-ms is how long each takes to show the removal, or for "approve" to have signed it. The target is 1,000 behind 1,000 changes.
+func BenchmarkTheftBehindAQueue(b *testing.B) {
+	org := chaintest.Paired(140, 70, chaintest.HomeLAN)
+	for _, length := range []int{125, 250, 500, 1000} {
+		r := deskIn(b, org)
+		needed(b, os.WriteFile(filepath.Join(r.work, "queue"), org.Queue(append(org.Chores(length), org.Remove("clinic-9-device-9"))...).Encode(), 0o600))
+		r.run(b, "import queue")
+		for _, c := range [][3]string{
+			{"pending", "pending", "clinic-9-device-9"},
+			{"prompt", "approve --all --key admin2", "clinic-9-device-9"},
+			{"approve", "approve --all --yes --key admin2", "signed by 2 of 5"},
+		} {
+			b.Run(fmt.Sprint(length, "/", c[0]), func(b *testing.B) {
+				for b.Loop() {
+					b.ReportMetric(float64(r.timeTo(b, c[1], c[2]).Milliseconds()), "theft-ms")
+				}
+			})
+		}
+	}
+}
+
+// timeTo runs a command to its end, and returns how long it took to print some text.
+func (r rig) timeTo(b *testing.B, line, text string) (took time.Duration) {
+	cmd := r.command(b.Context(), line)
+	output, err := cmd.StdoutPipe()
+	needed(b, err)
+	cmd.Stderr = cmd.Stdout
+	began := time.Now()
+	needed(b, cmd.Start())
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if took == 0 && strings.Contains(lines.Text(), text) {
+			took = time.Since(began)
+		}
+	}
+	if err := cmd.Wait(); took == 0 { // a prompt that gets no answer fails
+		b.Fatalf("%s did not print %q: %v", line, text, err)
+	}
+	return took
 }

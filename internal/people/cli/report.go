@@ -86,7 +86,6 @@ func openReports(ctx context.Context, svc api.Service) ([]api.Report, error) {
 
 // removalsFirst puts what waits in the order in which to show it.
 func removalsFirst(sit signer.Situation) signer.Situation {
-	removes := func(item signer.Item) bool { return len(item.Change().Remove) > 0 }
 	sit.Waiting = append(orEmpty(lists.Filter(sit.Waiting, removes)), slices.DeleteFunc(slices.Clone(sit.Waiting), removes)...)
 	return sit
 }
