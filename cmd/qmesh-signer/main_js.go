@@ -50,7 +50,7 @@ func reply[T any](result T, err error) string {
 		Error  string `json:"error,omitempty"`
 	}{Result: result}
 	if err != nil {
-		answer.Error = err.Error()
+		answer.Error = wallet.Plainly(err)
 	}
 	text, _ := json.Marshal(answer) // every result is plain data
 	return string(text)

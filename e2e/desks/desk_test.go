@@ -79,7 +79,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 		return !slices.Contains(d.signers(tag), "admin4")
 	})
 
-	p.Type("Name, site or tag", "clinic4 -3")
+	p.Type("Name, owner, site or tag", "clinic4 -3")
 	p.See("clinic4-3")
 	p.Type("Why (optional)", "<b>stolen</b> from the car park")
 	p.Shoot("search")

@@ -144,7 +144,7 @@ func TestACardCountsWhatTheMeshHolds(t *testing.T) {
 	p.open(p.url + "/#remove=" + d.DeviceKey("clinic3-2").Public().String())
 	p.See("Signed by 2 of the 3 admins that it needs: admin1, admin4", "You approved it.", "closes the report")
 	p.Click("Take my approval back")
-	p.See("Signed by 1 of the 3", "The report is closed as a false alarm, for every admin", "still has the signature of admin1")
+	p.See("Signed by 1 of the 3", "That report is closed as a false alarm, for every admin", "still has the signature of admin1")
 
 	p.open(p.url)
 	p.See("The removal of clinic3-3 by itself: Signed by 2 of the 3")
@@ -162,28 +162,40 @@ func TestACardCountsWhatTheMeshHolds(t *testing.T) {
 		d.TrySign("admin3", atDesk, "approve", "--all")
 		return !slices.Contains(d.Status(atDesk).Admins, "admin1")
 	})
-	p.Miss("Change who the admins are", "Remove 2 devices", "Remove clinic3")
+	p.See("“Remove 2 devices”\n\nYou approved it. Then you took that back")
+	p.Miss("Change who the admins are\n", "Remove 2 devices\n", "\nRemove clinic3") // as cards' titles
 }
 
 func TestThePageSaysWhatBecameOfATakeBack(t *testing.T) {
 	d, p := openPage(t, deskOrg)
 	d.Run("clinic1-2", "report", "clinic3-2", "--reason", "mislaid")
 	p.See("mislaid")
-	p.Type("Name, site or tag", "clinic3-2")
+	p.Type("Name, owner, site or tag", "clinic3-2")
 	p.Type("Why (optional)", strings.Repeat("€", 180))
 	p.Click("clinic3-2")
-	p.See("Go back and change your reason")
+	p.See("Change your reason above")
 	p.Miss("Approve the removal")
 	p.Click("Back to all that waits")
-	if left := browser.Read(p.Tab, chromedp.Evaluate[string](`document.querySelector("input[placeholder^=Why]").value`)); left != "" {
-		t.Errorf("the next device would get the reason %q", left)
+	reason := func() string {
+		return browser.Read(p.Tab, chromedp.Evaluate[string](`document.querySelector("input[placeholder^=Why]").value`))
 	}
+	if p.See("mislaid"); reason() != strings.Repeat("€", 180) {
+		t.Errorf("what is left of the reason is %q", reason())
+	}
+	p.Type("Name, owner, site or tag", "clinic3-3")
+	p.Click("clinic3-3")
+	p.See("Remove clinic3-3", "Approve the removal")
+	if reason() != "" {
+		t.Errorf("the next device gets the reason %q", reason())
+	}
+	p.Click("Back to all that waits")
+	p.See("mislaid")
 	p.Click("Approve the removal")
 	p.Click("Take my approval back")
-	p.See("You rejected it. The report is closed as a false alarm, for every admin.")
+	p.See("You took your approval back. That report is closed as a false alarm, for every admin.")
 	d.Sign("admin1", atDesk, "remove", "clinic3-2", "--reason", "really gone")
-	p.See("really gone", "proposed again after you said no")
-	p.Miss("You rejected it")
+	p.See("really gone", "proposed again after you said no", "does not settle the request that waits for you now")
+	p.Miss("You rejected it", "false alarm")
 	p.Click("Reject")
 	p.See("You rejected it.")
 

@@ -27,7 +27,11 @@ func TestATakeBackThatCameTooLateSaysThatTheChangeLanded(t *testing.T) {
 	d.Sign("admin2", atDesk, "approve", id)
 	d.Wait("it lands", rig.AdminPatience, func() bool { return strings.Contains(d.Run(atDesk, "log", "-n", "1"), "imaging") })
 	p.drop("false")
-	p.See("You rejected it. But that came too late")
+	p.See("You took your approval back. But that came too late")
+	p.Shoot("too-late")
+	d.change("edit", "clinic3-3", "--tag", "records")
+	p.open(p.url)
+	p.See("“Change clinic3-1”", "But that came too late")
 }
 
 func TestAKeptApprovalIsNotSentOnceItsReportIsDismissed(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 	"qmesh/internal/proof/lab/scenario"
 )
 
+const haveRead = "I have read this"
+
 const atDesk, atOffice = "clinic2-1", "clinic1-1"
 
 // openPage makes a phone the fourth admin, so that a change needs three.
@@ -96,6 +98,8 @@ func TestCardsFollowWhatOthersDo(t *testing.T) {
 	p.Click("Reject")
 	p.See("You rejected it.")
 	d.Sign("admin1", atOffice, "reject", removal)
+	p.See("You rejected it. It no longer waits, and is not in force.")
+	p.Click(haveRead)
 	p.Miss("Remove clinic3-2")
 
 	// Now it really is stolen, while one clinic is out of touch.
@@ -153,7 +157,7 @@ func TestThePageHidesNothingAndSaysItPlainly(t *testing.T) {
 	}
 
 	// Enter opens the one match, and Back stays in the page.
-	p.Type("Name, site or tag", "clinic2-7")
+	p.Type("Name, owner, site or tag", "clinic2-7")
 	p.See("clinic2-7")
 	p.Do(chromedp.KeyEvent("\r"))
 	p.See("Remove clinic2-7", "Back to all that waits")
@@ -204,9 +208,9 @@ func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 func TestASearchPutsAClinicBeforeThoseWithLikeNames(t *testing.T) {
 	d, p := openPage(t, `{seed: 62, admins: 3, devices: [{on: "*annex*", off: true}], sites: [{name: clinic, count: 3, devices: 2},
 		{name: annex, count: 2, devices: 40, no_gateway: true}, {name: a-annex, count: 2, devices: 110, no_gateway: true}]}`)
-	p.Type("Name, site or tag", "annex1")
+	p.Type("Name, owner, site or tag", "annex1")
 	p.See("\nannex1-1 ", "\nannex1-40", "50 more devices")
-	p.Type("Name, site or tag", "annex2-40")
+	p.Type("Name, owner, site or tag", "annex2-40")
 	p.See("\nannex2-40 key")
 	for _, admin := range rig.AdminRange(1, 3) {
 		d.Sign(admin, atOffice, "remove", "annex2-40")

@@ -36,7 +36,7 @@ func TestACutOffDeskDoesNotSayThatAPhoneWorksAgain(t *testing.T) {
 
 	d.Fault(scenario.Partition, "clinic2")
 	p.Click("Take my approval back")
-	p.See("Your rejection may not have left your desk")
+	p.See("Your answer may not have left your desk")
 	if p.Shoot("taken-back-alone"); p.shows("works again") {
 		t.Errorf("the phone is still suspended:\n%s", p.Text())
 	}
@@ -141,7 +141,7 @@ func TestATakeBackThatArrivesLateIsToldWhatHoldsThen(t *testing.T) {
 	p.See("Your rejection may not have arrived")
 	d.Sign("admin2", atDesk, "approve", d.Sign("admin1", atDesk, "approve", report))
 	p.drop("false")
-	p.See("But clinic3-2 is removed for good")
+	p.See("But that came too late: clinic3-2 is removed for good")
 	p.Miss("works again")
 }
 
@@ -168,7 +168,7 @@ func TestAnOpenPageCastsTheVotesThatItsApprovalImplies(t *testing.T) {
 func TestNoButtonThatLooksLikeARetryDiscardsARejection(t *testing.T) {
 	_, p := openPage(t, deskOrg)
 	p.evaluate(`const card = {title: "Change it", signed: 1, needs: 3, answered: true, approve: {label: "Sign again"}, reject: {label: "Take my approval back"}, unsent: {note: "unsent", rejects: true}};
-		(await import("./cards.js?apart")).showCards(document.body.appendChild(document.createElement("div")), [card], {})`)
+		(await import("./cards.js?apart")).showCards(document.body.appendChild(document.createElement("div")), [card], [], {})`)
 	if p.See("Change it"); p.shows("Sign again") || !p.shows("Do not send it") {
 		t.Error(p.Text())
 	}
@@ -185,7 +185,7 @@ func TestTheDecidingApprovalIsConfirmed(t *testing.T) {
 	d.Sign("admin2", atDesk, "approve", d.Sign("admin1", atDesk, "edit", "clinic3-1", "--tag", "imaging"))
 	p.See("Signed by 2 of the 3")
 	p.Click("Approve")
-	p.See("Your approval was delivered, and that change no longer waits")
+	p.See("“Change clinic3-1”", "You approved it. It is in force.")
 }
 
 func TestAnOpenPageVotesAcrossAChangeOfAdmins(t *testing.T) {

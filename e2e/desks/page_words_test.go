@@ -14,7 +14,7 @@ func TestThePageFindsAnOwnerAndSaysWhatARemovalLeavesOut(t *testing.T) {
 	id := d.Sign("admin1", atDesk, "remove", "clinic3-2")
 	p.See("Remove clinic3-2", "owner: Ann Lee")
 	p.Type("Why (optional)", "left on a bus")
-	p.Type("Name, site or tag", "ann lee")
+	p.Type("Name, owner, site or tag", "ann lee")
 	p.Click("clinic3-2")
 	p.See("the reason that you typed is not logged")
 

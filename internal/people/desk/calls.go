@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/desk/wallet"
 )
 
 // Limits on what a browser sends.
@@ -57,13 +58,13 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 		case errors.Is(err, errNotEnrolled):
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case errors.Is(err, errOvertaken), errors.Is(err, errRefused), errors.Is(err, errRestored):
-			http.Error(w, err.Error(), http.StatusConflict)
+			http.Error(w, wallet.Plainly(err), http.StatusConflict)
 		case errors.Is(err, errUnrecorded):
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
 		case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrSilent):
 			http.Error(w, "the mesh is not running on your desk's machine; tell your IT lead", http.StatusServiceUnavailable)
 		case err != nil:
-			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+			http.Error(w, wallet.Plainly(err), http.StatusUnprocessableEntity)
 		}
 	}
 }

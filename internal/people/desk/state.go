@@ -32,10 +32,10 @@ type state struct {
 	Owed *wallet.Tap `json:"owed,omitempty"`
 	// Waits means that some change has yet to be logged, whichever cards the page asked for.
 	Waits bool `json:"waits,omitempty"`
-	// Standing says what holds now of the devices that the page names as "spared". Lost means that one of them is removed,
-	// or that a change which it names as "rejected" is logged.
-	Standing []string `json:"standing,omitempty"`
-	Lost     bool     `json:"lost,omitempty"`
+	// Fates says what has come of each answer that the page has named.
+	Fates []fate `json:"fates,omitempty"`
+
+	table *wallet.Table
 }
 
 type card struct {
@@ -109,36 +109,11 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 		}
 	}
 	s.Signer, s.Found = d.signerTag(), wallet.Find(l, r.FormValue("find"))
-	s.follow(l, r.Form["spared"], r.Form["suspended"])
-	if err := d.followRejected(r.Context(), &s, r.Form["rejected"]); err != nil {
+	if s.Fates, err = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != ""); err != nil {
 		return err
 	}
 	data, err := json.Marshal(s)
 	return unlessHeld(w, r, data, err)
-}
-
-// follow fills in Standing and Lost.
-func (s *state) follow(l *chain.Ledger, spared, suspended []string) {
-	for _, text := range spared[:min(len(spared), wallet.MaxSpared)] {
-		var key wire.Key
-		if key.UnmarshalText([]byte(text)) == nil {
-			s.Standing = append(s.Standing, wallet.Standing(l, key, slices.Contains(suspended, text)))
-			s.Lost = s.Lost || l.Barred(key)
-		}
-	}
-}
-
-// followRejected adds to Standing if the log has any of the changes with some ids.
-func (d *Desk) followRejected(ctx context.Context, s *state, ids []string) error {
-	if len(ids) == 0 || s.Lost {
-		return nil
-	}
-	entries, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: recentEntries})
-	rejected := func(c api.Change) bool { return slices.Contains(ids, c.ID.String()) }
-	if slices.ContainsFunc(entries, func(e api.Entry) bool { return slices.ContainsFunc(e.Changes, rejected) }) {
-		s.Standing, s.Lost = []string{"But that came too late: the change was approved, and is in force."}, true
-	}
-	return err
 }
 
 // recentEntries is how far back a desk looks in the log.
@@ -171,7 +146,7 @@ func (d *Desk) redeliver(ctx context.Context, t *wallet.Table) error {
 	}
 	err := d.deliver(ctx, deposit{Bundle: t.Undelivered.Encode()})
 	if refused(err) {
-		t.Notes = append(t.Notes, fmt.Sprintf("Part of what you signed is shown here and does not count, because your desk refuses it: %v. Tell your IT lead.", err))
+		t.Notes = append(t.Notes, fmt.Sprintf("Part of what you signed is shown here and does not count, because your desk refuses it: %s. Tell your IT lead.", wallet.Plainly(err)))
 		return nil
 	}
 	return err
@@ -216,6 +191,7 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	if m.table.Owes {
 		s.Owed = &wallet.Tap{Votes: true, Read: m.snapshot}
 	}
+	s.table = m.table
 	s.Warnings, s.Asides = slices.Clone(m.table.Notes), m.table.Asides
 	return s, m.ledger.Clone(), nil
 }
@@ -249,6 +225,10 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 		named := c.Name == r.FormValue("device") || c.ID != "" && c.ID == r.FormValue("id")
 		news := c.Removed && (c.ID != "" || m.justLogged(c))
 		return slices.Index([]bool{named, c.Urgent, news, !c.Removed, true}, true)
+	}
+	const past = 4
+	for i := range cards {
+		cards[i].Past = place(cards[i]) == past
 	}
 	slices.SortStableFunc(cards, func(a, b wallet.Card) int { return place(a) - place(b) })
 	return cards

@@ -24,13 +24,17 @@ export const number = (n) => n.toLocaleString("en");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const short = (hash) => el("code.muted", hash.slice(0, 12));
 
-// few shows the first items of a list, and counts the rest.
-export function few(items, limit, show) {
-  const rest = items.length - limit;
-  return [items.slice(0, limit).map((item) => show(item)), rest > 0 && el("span.muted", `and ${number(rest)} more`)];
+// folded draws the first items of a list, and the rest under a summary that opens them.
+export function folded(items, limit, draw, noun) {
+  const rest = items.slice(limit);
+  const more = noun ? count(rest.length, noun) : `${number(rest.length)} more`;
+  return [items.length > 0 && draw(items.slice(0, limit)), rest.length > 0 && el("details", el("summary", `and ${more}`), draw(rest))];
 }
 
-export const pills = (names, limit, tone) => el("div.pills", few(names ?? [], limit, (name) => pill(name, tone)));
+// few is folded for items that are drawn one by one.
+export const few = (items, limit, show) => folded(items, limit, (some) => some.map((item) => show(item)));
+
+export const pills = (names, limit, tone) => folded(names ?? [], limit, (some) => el("div.pills", some.map((name) => pill(name, tone))));
 
 export function table(headings, rows) {
   const head = el("thead", el("tr", headings.map((h) => el("th", h))));
@@ -44,13 +48,16 @@ export function span(seconds) {
   return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
 }
 
+// A folded list with no id is known by its row, and by what it starts with.
+const identity = (details) => details.id || `${details.closest("tr")?.firstChild.textContent} ${details.children[1]?.textContent.slice(0, 100)}`;
+
 // show puts children into a container, unless it holds just those already. The reader's open sections, focus and
 // sideways scroll stay. It returns false if it left the old ones, since the reader is selecting text in those.
 export function show(id, ...children) {
   const container = document.getElementById(id);
   const next = el("div", children);
-  const open = new Set([...container.querySelectorAll("details[open]")].map((d) => d.id));
-  for (const d of next.querySelectorAll("details")) d.open = open.has(d.id);
+  const open = new Set([...container.querySelectorAll("details[open]")].map(identity));
+  for (const d of next.querySelectorAll("details")) d.open = open.has(identity(d));
   if (next.isEqualNode(container.firstChild)) return true;
   const selection = getSelection();
   if (id.endsWith("-view") && !selection.isCollapsed && container.contains(selection.anchorNode)) return false;

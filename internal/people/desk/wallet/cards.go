@@ -24,6 +24,8 @@ type Card struct {
 	// Urgent means a removal that has yet to bite, and Removed one that has.
 	Urgent  bool `json:"urgent,omitempty"`
 	Removed bool `json:"removed,omitempty"`
+	// Past means a removal that is in the log, and no longer news.
+	Past bool `json:"past,omitempty"`
 	// Lines say what is signed, and Reasons are people's own words for why.
 	Lines    []string `json:"lines,omitempty"`
 	Reasons  []string `json:"reasons,omitempty"`
@@ -61,6 +63,7 @@ type Report struct {
 type Table struct {
 	session *signer.Session
 	ledger  *chain.Ledger
+	sit     signer.Situation
 	admin   string
 	reports map[wire.Key][]Report
 	// Notes concern the whole log. Asides do too, but bear on nothing that waits.
@@ -86,6 +89,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 		t.reports[r.Device], newest[r.Device] = append(t.reports[r.Device], r), i+1
 	}
 	sit := s.Survey()
+	t.sit = sit
 	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
 	_, exceptions := s.Routine()
 	inTheWay, together := map[string]bool{}, t.together(sit.Waiting)
@@ -100,7 +104,7 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 			exception = exceptions[i]
 		}
 		card := t.waiting(item, conflicts[item.Hash()], exception, together[item.ID])
-		t.Owes = t.Owes || item.Settled() && t.owes(item)
+		t.Owes = t.Owes || (item.Settled() || item.Seating) && t.owes(item)
 		if inTheWay[item.ID] {
 			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
 		}
@@ -243,7 +247,7 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 	switch err := roster.CheckReason(reason); {
 	case card.Answered:
 	case err != nil:
-		card.Warnings = append(card.Warnings, fmt.Sprintf("Go back and change your reason: %v.", err))
+		card.Warnings = append(card.Warnings, fmt.Sprintf("Change your reason above: %v.", err))
 	default:
 		card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item), Shown: card.Reasons}
 		card.Seals = t.session.FirstAgainst(item)
@@ -278,7 +282,7 @@ func verdict(told account.Removal, logged bool, needs int) []string {
 		status = []string{"Signed by " + names + "."}
 	}
 	for _, note := range told.Notes() {
-		status = append(status, strings.ToUpper(note[:1])+note[1:]+".")
+		status = append(status, capital(note)+".")
 	}
 	return status
 }
@@ -364,7 +368,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if exception.Why != "" && !slices.ContainsFunc(card.Warnings, said) {
 		card.Warnings = append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exception.Why)))
 	}
-	choice := choose(item, card, slices.Contains(signers, t.admin), t.owes(item))
+	choice := choose(item, card, slices.Contains(signers, t.admin), slices.Contains(item.Voted, t.admin), t.owes(item))
 	if card.Answered = choice.status != ""; card.Answered {
 		card.Status = append(card.Status, choice.status)
 	}
@@ -393,7 +397,7 @@ const (
 type choice struct{ status, approve, reject string }
 
 // choose goes by whether the admin's signature counts in the ledger, and only then by what they meant.
-func choose(item signer.Item, card Card, counts, owes bool) choice {
+func choose(item signer.Item, card Card, counts, voted, owes bool) choice {
 	c, approve := item.Change(), "Approve"
 	if c.OnlyRemoves() {
 		approve = "Approve the removal"
@@ -401,6 +405,8 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 	switch {
 	case item.NeedsOnlyVotes():
 		return chooseVote(item, counts && !card.Removed, owes)
+	case item.Seating: // a vote for it is no approval, so there is none to take back
+		return chooseSeating(item, voted, owes)
 	case card.Removed && (counts || !owes && item.Approved):
 		return choice{}
 	case card.Removed:
@@ -437,6 +443,22 @@ func chooseVote(item signer.Item, approved, owes bool) (c choice) {
 	return c
 }
 
+// chooseSeating is for the entry that finishes a change of admins. One who has not voted for it may still ask to put it off.
+func chooseSeating(item signer.Item, voted, owes bool) (c choice) {
+	switch {
+	case item.Rejected:
+		return choice{"You rejected it.", signIn, ""}
+	case voted:
+		c.status = "You signed it into the log."
+	default:
+		c.reject = "Reject"
+	}
+	if owes || !voted {
+		c.approve = signIn
+	}
+	return c
+}
+
 func progress(item signer.Item, card Card, signers []string) (status []string) {
 	say := func(format string, args ...any) { status = append(status, fmt.Sprintf(format, args...)) }
 	switch {
@@ -444,6 +466,8 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 		say("Enough admins have approved it. It takes effect once most of the clinics' gateways can reach each other.")
 	case item.Seating:
 		say("The admins have decided this already. %d of the %d that it needs have signed it into the log.", len(item.Voted), card.Needs)
+	case len(signers) >= card.Needs && !item.Reseat:
+		say("Approved by %s.", strings.Join(signers, ", "))
 	case len(signers) == 0:
 		say("No approval of it counts at present. It needs %d.", card.Needs)
 	default:
@@ -461,6 +485,9 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 }
 
 func signedBy(admins []string, needs int) string {
+	if len(admins) > needs {
+		return "Signed by " + strings.Join(admins, ", ") + "."
+	}
 	return fmt.Sprintf("Signed by %d of the %d admins that it needs: %s.", len(admins), needs, strings.Join(admins, ", "))
 }
 

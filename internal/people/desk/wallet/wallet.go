@@ -12,7 +12,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
@@ -110,11 +109,10 @@ var ErrChanged = errors.New("it changed while you were reading, so look at it ag
 // find returns the item that a tap means, as the browser's own ledger has it.
 func (t Tap) find(s *signer.Session, waiting []signer.Item) (signer.Item, error) {
 	if t.Item != (wire.Hash{}) {
-		i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == t.Item })
-		if i < 0 {
-			return signer.Item{}, ErrChanged
+		if item, ok := withHash(waiting, t.Item); ok {
+			return item, nil
 		}
-		return waiting[i], nil
+		return signer.Item{}, ErrChanged
 	}
 	if err := roster.CheckReason(t.Reason); err != nil {
 		return signer.Item{}, err
@@ -133,21 +131,14 @@ type Signed struct {
 	Held string `json:"held"`
 	// AskVouchers means that a vote was held for want of Wallet.Answering. Discard all this, and sign again with that.
 	AskVouchers bool `json:"ask_vouchers,omitempty"`
-	// Outcome says what a rejection did, since that may take its card away. It holds only what stays true.
-	Outcome string `json:"outcome"`
-	// Spared holds the first few devices whose removal was rejected, and Suspended those of them that were suspended.
-	// The page asks where they stand whenever it shows the Outcome: see Standing.
-	Spared    []wire.Key `json:"spared,omitempty"`
-	Suspended []wire.Key `json:"suspended,omitempty"`
+	// Answers has one for each tap that the admin made.
+	Answers []Answer `json:"answers,omitempty"`
 }
 
-// MaxSpared bounds Signed.Spared.
-const MaxSpared = 3
-
 // decide records what some taps ask for, or refuses them all.
-// It returns the devices whose removal was rejected.
-func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
+func decide(s *signer.Session, taps []Tap) ([]Answer, error) {
 	waiting := s.Survey().Waiting
+	given := answers(s.Ledger, waiting, taps)
 	var approved []signer.Item
 	for _, tap := range taps {
 		if tap.unattended() {
@@ -162,7 +153,6 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 			} else {
 				s.Spare(tap.Device)
 			}
-			spared = append(spared, tap.Device)
 			continue
 		}
 		item, err := tap.find(s, waiting)
@@ -173,7 +163,6 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 			return nil, ErrChanged
 		case tap.Rejects:
 			s.Reject(item)
-			spared = append(spared, item.Clears()...)
 		case tap.Votes:
 			s.Press(item)
 		case !item.Approved && s.Misapplied(item) != nil:
@@ -182,27 +171,7 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 			approved = append(approved, item)
 		}
 	}
-	return spared, s.Approve(approved...)
-}
-
-func outcome(rejection Tap) string {
-	if len(rejection.Dismiss) > 0 {
-		return "You rejected it. The report is closed as a false alarm, for every admin."
-	}
-	return "You rejected it."
-}
-
-// Standing says what holds now of a device whose removal the admin has rejected, if there is anything to say.
-func Standing(l *chain.Ledger, key wire.Key, wasSuspended bool) string {
-	switch told := account.Now(l, key); {
-	case l.Barred(key):
-		return "But " + told.Device + " is removed for good."
-	case told.Standing() != "":
-		return "But " + told.Standing() + "."
-	case wasSuspended:
-		return told.Device + " works again. Any clinic that is cut off hears so when it is back."
-	}
-	return ""
+	return given, s.Approve(approved...)
 }
 
 // decided reports whether it is too late to reject an item.
@@ -246,7 +215,7 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 	}
 	var needsVouchers bool
 	s.CheckVouchers = func(bool) error { return w.checkRival(s.Ledger, &needsVouchers) }
-	spared, err := decide(s, taps)
+	given, err := decide(s, taps)
 	if err != nil {
 		return Signed{}, err
 	}
@@ -259,20 +228,16 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 	if err != nil {
 		return Signed{}, err
 	}
-	signed := Signed{Record: w.Key.encodeRecord(s.Record), Spared: spared[:min(len(spared), MaxSpared)]}
+	signed := Signed{Record: w.Key.encodeRecord(s.Record), Answers: given}
 	signed.AskVouchers = needsVouchers && w.Answering == nil
 	refused := errors.Is(result.Held, errRival) && !signed.AskVouchers
 	if refused && unattended && result.Bundle.Empty() { // so that the page tries again
 		return Signed{}, result.Held
 	}
-	signed.Suspended = lists.Filter(signed.Spared, func(key wire.Key) bool { return len(w.ledger.Suspenders(key)) > 0 })
 	if !result.Bundle.Empty() {
 		signed.Bundle = result.Bundle.Encode()
 	}
 	for _, tap := range taps {
-		if tap.Rejects {
-			signed.Outcome = outcome(tap)
-		}
 		for _, report := range tap.Dismiss {
 			dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
 			if err != nil {
@@ -282,7 +247,7 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 		}
 	}
 	if result.Held != nil {
-		signed.Held = result.Held.Error()
+		signed.Held = Plainly(result.Held)
 	}
 	return signed, nil
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -13,8 +15,12 @@ func title(r *roster.Roster, item signer.Item, c roster.Change) string {
 	switch {
 	case len(c.AddAdmins) > 0 && len(c.DropAdmins) > 0:
 		return "Replace admin " + signer.AdminName(r.Authority(), c.DropAdmins[0])
-	case c.TouchesAdmins():
+	case c.Seat:
+		return "Finish the change of admins"
+	case len(c.AddAdmins)+len(c.DropAdmins) > 0:
 		return "Change who the admins are"
+	case c.Quorum != nil:
+		return "Change how many admins must approve"
 	case c.Format != 0:
 		return "Switch the network to a newer format"
 	case c.Delegate != nil:
@@ -42,7 +48,7 @@ func title(r *roster.Roster, item signer.Item, c roster.Change) string {
 	case len(c.Edit) > 1:
 		return fmt.Sprintf("Change %d devices", len(c.Edit))
 	}
-	return item.Summary
+	return capital(plain(item.Summary))
 }
 
 func touchesVouchers(c roster.Change) bool {
@@ -54,6 +60,8 @@ func gravity(item signer.Item, c roster.Change) string {
 	isPardon := item.Hash() != signer.ID(&c)
 	switch {
 	case item.Seating:
+	case c.Quorum != nil && len(c.AddAdmins) == 0:
+		return "This changes who decides for every clinic. Approve it only after your IT lead has explained it to you."
 	case c.TouchesAdmins():
 		return "This changes who decides for every clinic. Approve a new admin only after that person has read their key's 12 digits to you."
 	case c.Delegate != nil:
@@ -64,28 +72,68 @@ func gravity(item signer.Item, c roster.Change) string {
 	return ""
 }
 
-// rule matches what policy.FormatRule writes.
-var rule = regexp.MustCompile(`(\S+) -> (\S+) (\w+)(?:/([\d,-]+))?`)
+func capital(text string) string { return strings.ToUpper(text[:1]) + text[1:] }
 
-// plain spells out the access rules in one of the signer's lines.
+// Plainly returns an error's words, without the code that names it for programs.
+func Plainly(err error) string {
+	if code := wire.Reason(err); code != "" {
+		return plain(strings.Replace(err.Error(), string(code)+": ", "", 1))
+	}
+	return plain(err.Error())
+}
+
+// Notations in the signer's lines. People's own words are in quotes, or follow "reason: ".
+const (
+	ownWords = `"(?:[^"\\]|\\.)*"|reason: .*`
+	rule     = `(\S+) -> (\S+) (\w+)(?:/([\d,-]+))?`  // as policy.FormatRule writes it
+	length   = `(?:^| )(?:\d+h)?\d+m\d+s(?:[ ,;.]|$)` // as time.Duration does
+)
+
+var notation = regexp.MustCompile(ownWords + "|" + rule + "|" + length)
+
+// plain spells out the access rules and the lengths of time in one of the signer's lines.
 func plain(line string) string {
-	return rule.ReplaceAllStringFunc(line, func(text string) string {
-		part := rule.FindStringSubmatch(text)
-		how := "over " + strings.ToUpper(part[3])
-		switch {
-		case part[3] == "any":
-			how = "in any way"
-		case part[3] == "icmp":
-			how = "by ping"
-		case part[4] != "":
-			how += " port " + part[4]
-		case part[3] == "tcp", part[3] == "udp":
-			how += ", on every port"
-		default:
-			how = "over IP protocol " + part[3]
+	return notation.ReplaceAllStringFunc(line, func(text string) string {
+		bare := strings.Trim(text, " ,;.")
+		if d, err := time.ParseDuration(bare); err == nil {
+			return strings.Replace(text, bare, spellLength(d), 1)
 		}
-		return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how)
+		if part := notation.FindStringSubmatch(text); part[1] != "" {
+			return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how(part[3], part[4]))
+		}
+		return text
 	})
+}
+
+func spellLength(d time.Duration) string {
+	var parts []string
+	for _, unit := range []struct {
+		name   string
+		length time.Duration
+	}{{"hour", time.Hour}, {"minute", time.Minute}, {"second", time.Second}} {
+		switch n := d / unit.length; {
+		case n == 1:
+			parts = append(parts, "1 "+unit.name)
+		case n > 1:
+			parts = append(parts, fmt.Sprintf("%d %ss", n, unit.name))
+		}
+		d %= unit.length
+	}
+	return strings.Join(parts, " ")
+}
+
+func how(protocol, ports string) string {
+	switch {
+	case protocol == "any":
+		return "in any way"
+	case protocol == "icmp":
+		return "by ping"
+	case ports != "":
+		return "over " + strings.ToUpper(protocol) + " port " + ports
+	case protocol == "tcp", protocol == "udp":
+		return "over " + strings.ToUpper(protocol) + ", on every port"
+	}
+	return "over IP protocol " + protocol
 }
 
 func whom(selector string) string {

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -8,13 +9,18 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 func TestEachFormOfRuleIsSpeltOut(t *testing.T) {
 	for rule, want := range map[string]string{
-		"network:*,except:vendors -> tag:records tcp/443": "from devices of every clinic (except vendors) to devices tagged records, over TCP port 443",
-		"network:*,except:a,except:b,tag:it -> any udp":   "from devices of every clinic (except a and b) tagged it to all its devices, over UDP, on every port",
-		"device:pc -> 192.168.1.0/24 icmp":                "from pc to devices with addresses in 192.168.1.0/24, by ping",
+		"network:*,except:vendors -> tag:records tcp/443":    "from devices of every clinic (except vendors) to devices tagged records, over TCP port 443",
+		"network:*,except:a,except:b,tag:it -> any udp":      "from devices of every clinic (except a and b) tagged it to all its devices, over UDP, on every port",
+		"device:pc -> 192.168.1.0/24 icmp":                   "from pc to devices with addresses in 192.168.1.0/24, by ping",
+		`record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`: `record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`,
+		"remove pc for good; reason: desk -> bin today":      "remove pc for good; reason: desk -> bin today",
+		"make leases last 24h0m0s":                           "make leases last 24 hours",
+		"a lease of 1h30m0s, and not 2m0s.":                  "a lease of 1 hour 30 minutes, and not 2 minutes.",
 	} {
 		if got := plain(rule); got != want {
 			t.Errorf("%s reads %q", rule, got)
@@ -67,5 +73,18 @@ func TestAReplacementsCardGivesTheNumberOfAdminsThatResults(t *testing.T) {
 	card := o.card(1, o.propose(0, roster.Change{DropAdmins: []wire.Key{o.org.Key("admin5")}, AddAdmins: []roster.Admin{o.org.Admin("admin6")}}))
 	if card.Lines[len(card.Lines)-1] != "there are then 5 admins" {
 		t.Error(card.Lines)
+	}
+}
+
+func TestAChangeOfTheQuorumIsTitledSo(t *testing.T) {
+	o := newOffice(t)
+	if card := o.card(1, o.propose(0, roster.Change{Quorum: new(4)})); card.Title != "Change how many admins must approve" {
+		t.Error(card.Title)
+	}
+}
+
+func TestARefusalIsToldWithoutItsCode(t *testing.T) {
+	if got := Plainly(fmt.Errorf("%w: wait for that", signer.ErrUnsealed)); got != "wait for that" {
+		t.Error(got)
 	}
 }

@@ -1,14 +1,11 @@
 // Draws the cards of the desk's state. Nothing here outlasts the next state but the nodes of cards that are the same in it.
-import { bar, count, el, few, number, pills } from "./common/dom.js";
+import { bar, count, el, folded, number, pills } from "./common/dom.js";
+import { drawNote, withNotes } from "./notes.js";
 import { action, alert, sentence } from "./ui.js";
 
-export const labels = (device) => [el("code.muted", `key ${device.key.slice(0, 12)}`), pills([device.owner && `owner: ${device.owner}`, device.networks, device.tags].flat().filter(Boolean), 6)];
+export const labels = (device, most = 6) => [el("code.muted", `key ${device.key.slice(0, 12)}`), pills([device.owner && `owner: ${device.owner}`, device.networks, device.tags].flat().filter(Boolean), most)];
 
-function list(lines = [], most, word = (line) => line) {
-  const items = (some) => el("ul", some.map((line) => el("li", word(line))));
-  const more = lines.slice(most);
-  return [lines.length > 0 && items(lines.slice(0, most)), more.length > 0 && el("details", el("summary", `and ${count(more.length, "more line")}`), items(more))];
-}
+const list = (lines, most, word = (line) => line) => folded(lines, most, (some) => el("ul", some.map((line) => el("li", word(line)))), "more line");
 
 function cutOff({ device, cut_off: counted, uncounted }) {
   if (!counted) return el("p", uncounted ?? (device ? "Counting the devices that have cut it off…" : "They are removed."));
@@ -27,18 +24,18 @@ function draw(card, { decide, recall }) {
   const [approve, reject] = note && !recalled ? (rejects ? [!card.answered && card.approve] : [null, card.reject]) : [card.approve, card.reject];
   const lines = card.lines && el("div.lines", list(card.lines, 12, sentence));
   const answer = (tap) => {
-    const folded = !tap.rejects && !tap.votes && lines?.querySelector("details:not([open])");
-    if (!folded) return decide([tap], [card.name]);
-    folded.open = true;
-    folded.firstChild.scrollIntoView({ block: "center" });
-    alert("action", "warn", "part of this change was folded away, so nothing was signed. Read the rest, and tap again");
+    const hidden = !tap.rejects && !tap.votes && lines?.querySelector("details:not([open])");
+    if (!hidden) return decide([tap], [card]);
+    hidden.open = true;
+    hidden.firstChild.scrollIntoView({ block: "center" });
+    alert("action", "warn", `part of “${card.title}” was folded away, so nothing was signed. Read the rest, and tap again`);
   };
   const offer = (spec, tap) => tap && action(spec, tap.label, () => answer(tap));
   return el(card.urgent ? "div.card.alert.bad" : card.removed ? "div.card.alert.good" : "div.card",
     el("div.spread", el("h3", card.title), card.id && Object.assign(el("code.muted", card.id), { id: card.id })),
     card.device && labels(card.device),
     lines,
-    few(card.reasons ?? [], 5, (reason) => el("blockquote", reason)),
+    folded(card.reasons ?? [], 5, (some) => some.map((reason) => el("blockquote", reason))),
     (card.warnings ?? []).map((warning) => el("p.warning", warning)),
     card.effects && el("div.muted", list(card.effects, 4)),
     card.removed ? cutOff(card) : bar(card.signed, card.needs, "warn"),
@@ -47,6 +44,13 @@ function draw(card, { decide, recall }) {
     offer(card.urgent ? "button.bad" : "button.good", approve), offer("button.quiet", reject),
     (card.waits_for ?? []).map((id) => action("button.quiet", `Go to change ${id}`, () => document.getElementById(id)?.scrollIntoView())),
     note && !recalled && !approve && !reject && action("button.quiet", "Do not send it", recall));
+}
+
+// showFinished fills a container with the cards of earlier removals, which have no buttons.
+export function showFinished(container, cards) {
+  const key = JSON.stringify(cards);
+  if (container.key !== key) container.replaceChildren(el("div", cards.length > 0 && el("h2", "Recent removals"), cards.map((card) => draw(card, {}))));
+  container.key = key;
 }
 
 // A card has been seen once its title, each line of what it signs and its button have been on the screen, with the words that it has now.
@@ -63,8 +67,8 @@ let drawn = new Map();
 let places;
 
 // showCards fills a container. A button that is new or has moved rests for a moment, so that a tap signs what was read.
-export function showCards(container, cards, taps) {
-  redraw = () => showCards(container, cards, taps);
+export function showCards(container, cards, notes, taps) {
+  redraw = () => showCards(container, cards, notes, taps);
   container.onclick = ({ target, clientY }) => {
     const under = (node) => node.getBoundingClientRect().top <= clientY && clientY <= node.getBoundingClientRect().bottom;
     if (target === container && [...container.children].some(under)) alert("action", "warn", "the page had just changed, so nothing was signed. Read it, and tap again");
@@ -86,10 +90,12 @@ export function showCards(container, cards, taps) {
     }
     return node;
   };
-  const nodes = cards.map((card) => Object.assign(keep(card, () => watched(card)), { identity: JSON.stringify([card.approve, card.reject]) }));
+  const nodes = withNotes(cards, notes).map((item) => (notes.includes(item)
+    ? Object.assign(keep(item, () => drawNote(item, taps.forget)), { identity: JSON.stringify(item) })
+    : Object.assign(keep(item, () => watched(item)), { identity: JSON.stringify([item.approve, item.reject]) })));
   if (routine.length > 1) {
     const all = routine.map((card) => card.approve);
-    nodes.push(Object.assign(keep([all, others, unseen], () => el("div.stack", action("button.good", `Approve all ${all.length} above`, () => taps.decide(all, routine.map((card) => card.name))),
+    nodes.push(Object.assign(keep([all, others, unseen], () => el("div.stack", action("button.good", `Approve all ${all.length} above`, () => taps.decide(all, routine)),
       others > 0 && el("p.muted", `That leaves out ${number(others)} with a removal, a warning or your rejection.`),
       unseen > 0 && el("p.muted", `That leaves out ${number(unseen)} that you have not seen in full: scroll up, and unfold any lines.`))), { identity: JSON.stringify(all) }));
   }

@@ -71,8 +71,8 @@ export const showNeedsLink = (why) => display(el("div.card", el("h3", "You need 
 export function showRequest(request, key, spare) {
   spare.querySelector("details")?.setAttribute("open", "");
   display(el("div.card",
-    el("h3", "Your key is not an admin's"),
-    el("p", "To enrol it, send this line to another admin. If it was retired, it signs nothing any more."),
+    el("h3", "Ask the admins to enrol your key"),
+    el("p", "Your key signs nothing until they have. Send this line to another admin. A key that they have retired needs a new link from your IT lead."),
     el("code.request", request),
     action("button.good", "Copy the line", () => navigator.clipboard.writeText(request)),
     el("p", "Then phone each admin who approves it, and read them your key:"),

@@ -8,10 +8,10 @@ export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (/[.â€
 
 const alerts = new Map();
 
-// alert shows one message under each name, or with no text takes it away. The outcome of a tap can be tapped away.
+// alert shows one message under each name, or with no text takes it away. What a tap has failed to do can be tapped away.
 export function alert(name, tone, text) {
   if ((alerts.get(name)?.text ?? "") === (text || "")) return;
-  const node = text && Object.assign(notice(tone, sentence(text)), { onclick: () => ["action", "outcome"].includes(name) && alert(name) });
+  const node = text && Object.assign(notice(tone, sentence(text)), { onclick: () => name === "action" && alert(name) });
   alerts.set(name, { text: text || "", node });
   document.getElementById("alerts").replaceChildren(el("div", [...alerts.values()].map((a) => a.node)));
 }
@@ -26,6 +26,7 @@ export function action(spec, label, run) {
   button.onclick = async (event) => {
     event.preventDefault();
     alert("action");
+    const focused = document.activeElement === button;
     button.disabled = true;
     try {
       await run();
@@ -33,6 +34,7 @@ export function action(spec, label, run) {
       alert("action", "bad", explain(error));
     }
     button.disabled = false;
+    if (focused && document.activeElement === document.body) button.focus({ preventScroll: true });
   };
   return button;
 }

@@ -2,7 +2,8 @@
 //
 // This browser stores the locked key, its token, and a copy of the record as the "deposit". That is
 // marked unsent from a signing until the desk has answered it. Meanwhile its "answer" holds the taps,
-// their cards' names and the record from before them, so that they can be shown and called back.
+// their cards' names and titles, and the record from before them, so that they can be shown and called back.
+import { remember, rememberMishap } from "./answers.js";
 import * as passkey from "./passkey.js";
 import * as spare from "./spare.js";
 import { get, put } from "./storage.js";
@@ -77,9 +78,16 @@ function loss(mine, theirs, refusal) {
   return theirs.revision === mine.revision && theirs.record !== mine.record ? `your last answer was not counted, because ${refusal}` : `your last answer may or may not have counted, because ${refusal}`;
 }
 
+// mishap fails a settling whose answer the desk did not take. The page casts its own votes again, if they are still owed.
+async function mishap(answer, text) {
+  if (answer?.cards.length === 0) return;
+  await rememberMishap(answer ?? { cards: [""] }, "bad", text);
+  throw Object.assign(new Error(text), { final: true });
+}
+
 let sending;
 
-// settle leaves the desk and this browser with the same record, which is the later one. It returns the answer that it delivered.
+// settle leaves the desk and this browser with the same record, which is the later one. It notes what became of an answer.
 async function settle() {
   const { answer, ...mine } = await stored();
   const { revision, record } = mine.unsent && mine.record ? { revision: 0 } : await desk("vault");
@@ -89,37 +97,36 @@ async function settle() {
   } catch (error) {
     if (error.status === 507 && answer) { // no vote of this answer has left, so the next starts from the record before it
       await put({ deposit: { revision: mine.revision - 1, record: answer.before } });
-      throw Object.assign(error, { final: true });
+      return mishap(answer, error.message);
     }
     if (error.status !== 409) throw error;
     const { revision, record } = await desk("vault");
     await put({ deposit: { revision, record } });
-    if (answer?.cards.length === 0) return; // the page's own votes, which it casts again if they are still owed
-    throw Object.assign(new Error(`${loss({ ...mine, answer }, { revision, record }, error.message)}. Look at it again: the page shows what counts`), { final: true });
+    return mishap(answer, `${loss({ ...mine, answer }, { revision, record }, error.message)}. Look at it again: the page shows what counts`);
   }
+  if (answer && !answer.recalled) await remember(answer);
   await put({ deposit: { revision: mine.revision, record: mine.record }, record: null, ...(mine.key?.sealed && { spareKept: true }) });
-  return answer;
 }
 
 // recall stops an unsent answer. The record from before it takes its revision, so the desk refuses a copy that is still on its way.
 export async function recall() {
   const recalled = navigator.locks.request("record", async () => {
     const { answer, revision, record } = await stored();
-    if (answer && !answer.recalled) await put({ deposit: { revision, record: answer.before, unsent: true, answer: { ...answer, outcome: "", recalled: record } } });
+    if (answer && !answer.recalled) await put({ deposit: { revision, record: answer.before, unsent: true, answer: { ...answer, recalled: record } } });
   });
   const stopping = setInterval(() => sending?.abort(), 10); // whatever holds the lock may not have begun to send
   await recalled.finally(() => clearInterval(stopping));
 }
 
-// recallIfSettled calls back an approval that the desk has not had, if all that it answered has ceased to wait. It reports whether it did.
+// recallIfSettled calls back an approval that the desk has not had, if all that it answered has ceased to wait.
 export async function recallIfSettled() {
   const { answer, revision } = await stored();
-  if (!answer?.listed || answer.recalled || answer.taps.some((tap) => tap.rejects)) return false;
-  if ((await desk("vault")).revision >= revision) return false;
+  if (!answer?.listed || answer.recalled || answer.taps.some((tap) => tap.rejects)) return;
+  if ((await desk("vault")).revision >= revision) return;
   const { cards } = await desk("state");
-  if (cards?.some((card) => answer.cards.includes(card.name))) return false;
+  if (cards?.some((card) => answer.cards.includes(card.name))) return;
   await recall();
-  return true;
+  await rememberMishap(answer, "warn", "the approval that was kept on this phone was not sent, because what it answered no longer waits");
 }
 
 export const sync = () => navigator.locks.request("record", settle);
@@ -147,8 +154,9 @@ export function sign(lock, taps, cards, listed) {
     await settle();
     await load();
     const { revision, record } = await stored();
-    const { held, outcome, spared, suspended, ...signed } = await signAsking({ lock, taps, record });
-    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, listed, outcome, spared, suspended, before: record } } });
+    const { held, answers, ...signed } = await signAsking({ lock, taps, record });
+    const answer = { taps, cards: cards.map(({ name }) => name), titles: cards.map(({ title }) => title), at: Date.now(), listed, answers, before: record };
+    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer } });
     return held;
   });
 }

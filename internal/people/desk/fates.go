@@ -1,0 +1,73 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/desk/wallet"
+)
+
+// A page asks about at most maxAnswers at once, and a desk reads at most tracedEntries of the log for them.
+const maxAnswers, tracedEntries = 20, 200
+
+// A fate is what has come of one of the answers that a page names.
+type fate struct {
+	wallet.Fate
+	// Since is for the page to put in its answer, so that no entry is read twice.
+	Since uint64 `json:"since"`
+}
+
+// fates follows the answers in a page's query, as of a table whose log ends at head.
+func (d *Desk) fates(ctx context.Context, asked []string, t *wallet.Table, head uint64, alone bool) (fates []fate, err error) {
+	answers, since := make([]wallet.Answer, min(len(asked), maxAnswers)), head
+	for i := range answers {
+		if err := json.Unmarshal([]byte(asked[i]), &answers[i]); err != nil {
+			return nil, err
+		}
+		since = min(since, answers[i].Since)
+	}
+	var entries []api.Entry
+	if since < head {
+		if entries, err = d.cfg.Device.Log(ctx, api.LogQuery{From: since + 1, Limit: tracedEntries}); err != nil {
+			return nil, err
+		}
+	}
+	read := min(head, since+tracedEntries)
+	entries = slices.DeleteFunc(entries, func(e api.Entry) bool { return e.Position > read })
+
+	d.memo.mu.Lock() // a table's ledger is not safe for concurrent use
+	defer d.memo.mu.Unlock()
+	for _, a := range answers {
+		f, found := fate{Since: a.Since}, trace(a, entries, read)
+		if read == head || found.Logged || found.Gap {
+			f.Fate = t.Fate(a, found, alone)
+		}
+		if !found.Gap || f.Final {
+			f.Since = max(a.Since, read)
+		}
+		fates = append(fates, f)
+	}
+	return fates, nil
+}
+
+// trace looks for an answer's item among some entries, which should reach from its Since to the position read.
+func trace(a wallet.Answer, entries []api.Entry, read uint64) wallet.Trace {
+	next := a.Since + 1
+	for _, e := range entries {
+		if e.Position == next {
+			next++
+		}
+		i := slices.IndexFunc(e.Changes, func(c api.Change) bool { return c.ID == a.Item })
+		if i < 0 || e.Position <= a.Since {
+			continue
+		}
+		found := wallet.Trace{Logged: true, Deciders: e.Changes[i].Deciders}
+		if e.Changes[i].Amended {
+			found.Amended = e.Changes[i].Text
+		}
+		return found
+	}
+	return wallet.Trace{Gap: next <= read}
+}
