@@ -16,7 +16,7 @@ import (
 func TestARegionThatGetsNoNewsSaysSo(t *testing.T) {
 	l := labtest.Start(t, `{seed: 5, lease: 48h, sites: [{name: city, count: 5, devices: 1}, {name: town, count: 2, devices: 5, uplink: {delay: 10ms}}]}`)
 	warns := func(s api.Status) bool {
-		return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, "no news from most other sites") })
+		return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, "no news from enough of the hubs") })
 	}
 	inTouch := func(s api.Status) bool {
 		return !warns(s) && strings.Contains(string(metrics.Format(&s)), "\nqmesh_unheard_seconds 0\n")

@@ -44,6 +44,8 @@ type site struct {
 	standbySpeaks bool
 	// awaited means that a stand-in alone spoke for it in an earlier run.
 	awaited bool
+	// earlier is its last word before this voucher was off for too long to know that it has not spoken since.
+	earlier speaker
 }
 
 type speaker struct {
@@ -143,6 +145,8 @@ func (n *Node) late(sp *speaker) bool {
 
 func (sp *speaker) voucher() bool { return sp.key != wire.Key{} }
 
+func (n *Node) isVoucher(sp *speaker) bool { return n.view.IsVoucher(sp.key) }
+
 // best returns the speaker to go by: a voucher that is in touch, or else the last to be heard.
 // It is nil for a network that has no voucher and has never spoken, such as one of lone laptops.
 func (n *Node) best(s *site) (best *speaker) {
@@ -194,19 +198,19 @@ func (n *Node) boundLease(sp *speaker) {
 	}
 }
 
-// listen brings each speaker up to date, and reports whether most vouchers are late.
+// listen brings each speaker up to date, and reports whether most vouchers are at sites that are late.
 func (n *Node) listen() (mostLate bool) {
 	late, vouchers := 0, 0
 	for _, s := range n.sites {
 		n.boundLease(&s.former)
 		for _, sp := range s.speakers {
 			n.update(sp)
-			if n.view.IsVoucher(sp.key) {
+			if n.isVoucher(sp) {
 				vouchers++
-				if n.late(sp) {
-					late++
-				}
 			}
+		}
+		if best := n.best(s); best != nil && n.late(best) {
+			late += len(lists.Filter(s.speakers, n.isVoucher))
 		}
 		n.listenForStandby(s)
 	}

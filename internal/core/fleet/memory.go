@@ -15,6 +15,7 @@ type silentSite struct {
 	// Listened is for how long the voucher has listened for the site.
 	Listened time.Duration        `cbor:"2,keyasint"`
 	Speakers map[id]silentSpeaker `cbor:"3,keyasint"`
+	Earlier  silentSpeaker        `cbor:"4,keyasint,omitzero"`
 }
 
 type silentSpeaker struct {
@@ -38,6 +39,9 @@ func (n *Node) Remember() (m Memory, again time.Duration) {
 		if s.former.known {
 			site.Speakers[formerID] = n.silent(s, &s.former)
 		}
+		if s.earlier.known {
+			site.Earlier = n.silent(s, &s.earlier)
+		}
 		m[s.network] = site
 	}
 	return m, n.round
@@ -51,10 +55,21 @@ func (last silentSpeaker) restore(sp *speaker, asOf time.Duration) {
 	sp.known, sp.heard, sp.lease, sp.grace = last.Known, asOf-last.Silence, last.Lease, last.Grace
 }
 
-// Recall gives a new Node a Memory of some age. It takes none that is older than a site needs to go dark,
-// since one may have come back meanwhile, and renewed its leases unseen.
+// newest returns the last word that is known of a site.
+func (was silentSite) newest() silentSpeaker {
+	newest := was.Earlier
+	for _, sp := range was.Speakers {
+		if sp.Known && (!newest.Known || sp.Silence < newest.Silence) {
+			newest = sp
+		}
+	}
+	return newest
+}
+
+// Recall gives a new Node a Memory of some age. One that is older than a site needs to go dark bounds no
+// lease, since the site may have come back meanwhile, and renewed unseen.
 func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Duration) {
-	if n.begin(now, v); age < 0 || age > n.darkAfter() {
+	if n.begin(now, v); age < 0 {
 		return
 	}
 	n.list()
@@ -63,6 +78,11 @@ func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Durati
 		if !silent {
 			continue
 		}
+		if age > n.darkAfter() {
+			was.newest().restore(&s.earlier, now-age)
+			continue
+		}
+		was.Earlier.restore(&s.earlier, now-age)
 		if s.dark, s.listedAt = was.Dark, now-age-was.Listened; s.dark {
 			n.Inherit(s.network)
 		}

@@ -134,8 +134,15 @@ type Site struct {
 	Release string `json:"release,omitempty"`
 	// Heard is at most how many seconds ago the voucher last answered, or nil if it has not.
 	Heard *float64 `json:"heard"`
+	// SiteHeard is Heard for any device of the site. OrLater means that one may have answered since, while this device was off.
+	SiteHeard *float64 `json:"site_heard,omitempty"`
+	OrLater   bool     `json:"or_later,omitempty"`
 	// LeaseLeft is the longest, in seconds, that its site's leases can last if it is cut off. Only a voucher knows it.
 	LeaseLeft *float64 `json:"lease_left"`
+	// MayHaveLapsed means that LeaseLeft runs only from this device's start, and that the site was silent before that.
+	MayHaveLapsed bool `json:"may_have_lapsed,omitempty"`
+	// Unsure means that a dark site may be well, since this device is cut off.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Counters run from the daemon's start.
@@ -285,6 +292,10 @@ type Receipts struct {
 	Missing []string `json:"missing"`
 	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string `json:"unheard"`
+	// SilentSince names the home networks that were in touch for a while after the removal, and have fallen silent.
+	// Unconfirmed means that every missing member is at one of those. Only a voucher knows either.
+	SilentSince []string `json:"silent_since,omitempty"`
+	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	// Counting is set for the first seconds of asking, in which Missing and Unheard still hold devices that are about to answer.
 	Counting bool `json:"counting,omitempty"`
 	// LeasesEnd is the latest time, by this device's clock, at which a device that

@@ -3,21 +3,16 @@ package daemon
 import (
 	"bytes"
 	"crypto/rand"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"qmesh/internal/base/clock"
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/fleet"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
-	"qmesh/internal/device/api"
 	"qmesh/internal/network/packet"
 )
 
@@ -190,42 +185,3 @@ func (d *Daemon) reportAll(events []view.Event) {
 	})
 }
 
-// describeFleet adds the vouchers of this site to a status, and on a voucher each site's health.
-func (d *Daemon) describeFleet(s *api.Status, v *view.View) {
-	d.fleet.mu.Lock()
-	sites, cutOff := d.fleet.node.Sites(d.cfg.Clock.Now().Boot, v)
-	s.NearbyVouchers = lists.Filter(d.fleet.around.Nearby, v.IsVoucher)
-	d.fleet.mu.Unlock()
-	troubles := map[string][]string{}
-	for i := range s.Sites {
-		row := &s.Sites[i]
-		site, known := sites[row.Network]
-		if !known {
-			continue
-		}
-		row.Health, row.Why, row.LeaseLeft = string(site.Health), site.Why, new(site.LeaseLeft.Seconds())
-		if site.Up > 0 {
-			row.Up = new(min(site.Up, row.Devices))
-		}
-		if speaker, ok := site.Speakers[row.Key]; ok {
-			row.Release = view.Escape(speaker.Release)
-			if ago := speaker.Silence.Seconds(); row.Heard == nil || ago < *row.Heard {
-				row.Heard = &ago
-			}
-		}
-		if trouble := fmt.Sprintf("%s (%s)", site.Health, site.Why); site.Pressing && !slices.Contains(troubles[trouble], row.Network) {
-			troubles[trouble] = append(troubles[trouble], row.Network)
-		}
-	}
-	if s.CutOff = cutOff; cutOff {
-		s.Warnings = append(s.Warnings, "this voucher cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")
-	}
-	for _, trouble := range slices.Sorted(maps.Keys(troubles)) {
-		const mostNamed = 10
-		names := troubles[trouble]
-		if len(names) > mostNamed {
-			names = append(names[:mostNamed], fmt.Sprintf("and %d more", len(names)-mostNamed))
-		}
-		s.Warnings = append(s.Warnings, fmt.Sprintf("%s: %s; see 'qmesh status --sites'", strings.Join(names, ", "), trouble))
-	}
-}

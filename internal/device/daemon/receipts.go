@@ -40,7 +40,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 	if err != nil {
 		return api.Receipts{}, err
 	}
-	return ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
+	found, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
 		report, err := r.Receipts(now, key)
 		return api.Receipts{
 			Device: d.View().Roster.Label(key), Key: key, Head: r.Ledger().Head().Hash,
@@ -48,4 +48,8 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(report.Receipts),
 		}, err
 	})
+	if err == nil && len(found.Unheard) > 0 {
+		d.explainSilence(&found)
+	}
+	return found, err
 }

@@ -50,6 +50,9 @@ func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 		s.Warnings = append(s.Warnings, unsavedWarning(v.Roster, late))
 	}
 	d.describeMembership(&s, v, heard)
+	if s.Removed { // it never hears how any of these ended
+		s.Waiting, s.Removing, s.Reported = 0, nil, nil
+	}
 	if d.mesh != nil {
 		d.describeNetwork(&s, v)
 		d.describeFleet(&s, v)
@@ -237,9 +240,9 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	if len(s.Links) == 0 && hasCompany(v) && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
 		s.Warnings = append(s.Warnings, "this device is in touch with no other device, so it hears of no change; "+
 			"check its internet connection and firewall, or give it an address with 'qmesh peer'")
-	} else if unheard > overlay.Promise {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("this device has had no news from most other sites for %v, so it may have missed a removal; "+
-			"check its site's internet connection and firewall", unheard.Round(time.Second)))
+	} else if unheard > overlay.Promise && !d.fleet.hearsMost() {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("this device has had no news from enough of the hubs for %v, so it may have missed a removal; "+
+			"either several of those gateways are down, or its own site's internet connection is", unheard.Round(time.Second)))
 	}
 	t, c := d.tunnel.Stats(), &s.Counters
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops

@@ -58,16 +58,3 @@ func (a *app) addSightings(ctx context.Context, svc api.Service, devices []api.D
 	}
 	return slices.DeleteFunc(devices, func(d api.Device) bool { return d.Unseen == nil || *d.Unseen < f.unseen.Seconds() }), nil
 }
-
-func lastSeen(s api.Sighting) string {
-	when := s.LastSeen.Local().Format("2006-01-02 15:04")
-	switch {
-	case s.Unseen == nil && s.LastSeen.IsZero():
-		return "unknown"
-	case s.Unseen == nil, s.OrLater && !s.LastSeen.IsZero():
-		return when + " or later"
-	case s.LastSeen.IsZero():
-		return "not in " + span(*s.Unseen)
-	}
-	return when
-}

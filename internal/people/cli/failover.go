@@ -1,20 +1,17 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/api"
 	"qmesh/internal/device/failover"
 	"qmesh/internal/device/gateway/pair"
 )
@@ -87,23 +84,4 @@ func (s *sitting) presentAddresses(ctx context.Context, gateway *roster.Member) 
 			"pass --address with the one that machines and phones know it by")
 	}
 	return found, nil
-}
-
-func addressList(addresses []netip.Addr) string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(addresses), "[]"), " ", " and ")
-}
-
-func describePair(p *api.Pair) string {
-	if p.Leader == "" {
-		return "no machine is known to lead at " + addressList(p.Shared)
-	}
-	other := p.Standby
-	if p.Leader == p.Standby {
-		other = p.Gateway
-	}
-	state := "is ready to take over"
-	if !p.Ready && other != "" {
-		state = "is NOT ready to take over"
-	}
-	return fmt.Sprintf("%s leads, at %s; %s %s", p.Leader, addressList(p.Shared), cmp.Or(other, "no standby"), state)
 }

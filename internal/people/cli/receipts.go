@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wait"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/words"
 )
 
 const (
@@ -99,16 +100,11 @@ func (a *app) printReceipts(r api.Receipts, all bool) {
 			t.row(list.title, someOf(list.names, few))
 		}
 	}
-	switch {
-	case len(r.Missing) == 0:
-	case len(r.PassedOver) > 0:
-		t.row("their leases", "have no known end until the vouchers that a reseat passed over have signed, or are removed: "+someOf(r.PassedOver, few))
-	case r.LeasesEnd.IsZero():
-		t.row("their leases", "have no known end until a quorum of vouchers has signed")
-	case time.Until(r.LeasesEnd) > 0:
-		t.row("their leases", fmt.Sprintf("end by %s, in %s", r.LeasesEnd.Local().Format(time.RFC3339), span(time.Until(r.LeasesEnd).Seconds())))
-	default:
-		t.row("their leases", "ended by "+r.LeasesEnd.Local().Format(time.RFC3339))
+	if len(r.Missing) > 0 {
+		t.row("their leases", words.LeasesEnd(r).Say(time.RFC3339))
+	}
+	if note := words.SilentSince(r); note != "" {
+		t.row("note", note)
 	}
 	t.flush()
 }

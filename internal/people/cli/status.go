@@ -9,11 +9,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/search"
+	"qmesh/internal/people/words"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -38,7 +40,7 @@ Other users of the machine see only why their connections are refused, if they a
 				return report(a, s, func() {
 					a.printStatus(&s)
 					if sites {
-						a.printSites(s.Sites)
+						a.printSites(words.Sites(s.Sites))
 					}
 					if sites && !s.Voucher {
 						a.notef("This device is not a voucher, so it is not told which sites are dark. Run this command on a voucher.")
@@ -100,7 +102,7 @@ func (a *app) printStatus(s *api.Status) {
 		printLogStatus(t, s)
 	}
 	if s.Pair != nil {
-		t.row("failover", describePair(s.Pair))
+		t.row("failover", words.Pair(s.Pair))
 	}
 	if s.Running && len(s.Links) == 0 {
 		t.row("link", "none")
@@ -185,39 +187,21 @@ func leaseInWords(s *api.Status) string {
 	}
 }
 
-func (a *app) printSites(sites []api.Site) {
+func (a *app) printSites(sites []words.Site) {
 	a.printf("")
 	t := newTable(a.Stdout, "SITE", "VOUCHER", "DEVICES", "UP", "LAST HEARD", "LEASES END WITHIN", "RELEASE", "HEALTH")
 	for _, site := range sites {
-		heard, left, up, health := "-", "-", "-", cmp.Or(site.Health, "-")
-		if site.Up != nil {
-			up = fmt.Sprint(*site.Up)
-		}
+		health := cmp.Or(site.Health, "-")
 		if site.Why != "" {
 			health += ": " + site.Why
 		}
-		if site.Heard != nil {
-			heard = span(*site.Heard) + " ago"
-		}
-		if site.LeaseLeft != nil {
-			left = span(*site.LeaseLeft)
-		}
-		t.row(site.Network, cmp.Or(site.Voucher, "none"), fmt.Sprint(site.Devices), up, heard, left, cmp.Or(site.Release, "-"), health)
+		t.row(site.Network, cmp.Or(strings.Join(site.Vouchers, ","), "none"), fmt.Sprint(site.Devices), cmp.Or(site.Up, "-"),
+			cmp.Or(site.Heard, "-"), cmp.Or(site.Leases, "-"), cmp.Or(site.Release, "-"), health)
 	}
 	t.flush()
 }
 
-// span writes seconds to two units, rounded down, as in "47h58m".
-func span(seconds float64) string {
-	d := time.Duration(max(0, seconds)) * time.Second
-	if d < time.Hour {
-		return d.String()
-	}
-	if d%time.Hour < time.Minute {
-		return fmt.Sprintf("%dh", d/time.Hour)
-	}
-	return fmt.Sprintf("%dh%dm", d/time.Hour, d%time.Hour/time.Minute)
-}
+var span = words.Span
 
 func (a *app) devicesCommand() *cobra.Command {
 	var network, tag, owner string
@@ -239,13 +223,7 @@ func (a *app) devicesCommand() *cobra.Command {
 			if len(devices) == 0 {
 				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
 			}
-			network, tag := strings.ToLower(network), strings.ToLower(tag)
-			devices = slices.DeleteFunc(orEmpty(devices), func(d api.Device) bool {
-				return (network != "" && !slices.Contains(d.Networks, network)) || (tag != "" && !slices.Contains(d.Tags, tag))
-			})
-			if person := tidyOwner(owner); owner != "" {
-				devices = slices.DeleteFunc(devices, func(d api.Device) bool { return !strings.EqualFold(d.Owner, person) })
-			}
+			devices = orEmpty(words.Select(devices, search.Labels{Network: network, Tag: tag, Owner: owner}))
 			if sightings.asked() {
 				if devices, err = a.addSightings(ctx, svc, devices, sightings); err != nil {
 					return err
@@ -270,41 +248,8 @@ func (a *app) printDevices(devices []api.Device, seen bool) {
 	}
 	t := newTable(a.Stdout, columns("NAME", "ADDRESS", "KEY", "NETWORKS", "LAST SEEN", "RELEASE", "NOTES")...)
 	for _, d := range devices {
-		var notes []string
-		if d.Quarantined {
-			notes = append(notes, "in quarantine")
-		}
-		if d.Expired {
-			notes = append(notes, "expired")
-		} else if !d.Expires.IsZero() {
-			notes = append(notes, "until "+d.Expires.Local().Format("2006-01-02 15:04 MST"))
-		}
-		if d.Voucher {
-			notes = append(notes, "voucher")
-		}
-		if d.Via != "" {
-			notes = append(notes, "phone via "+d.Via)
-		}
-		if d.Owner != "" {
-			notes = append(notes, fmt.Sprintf("owner %q", d.Owner))
-		}
-		for _, tag := range d.Tags {
-			notes = append(notes, "tag:"+tag)
-		}
-		for _, route := range d.Routes {
-			note := "routes " + route.String()
-			if i := slices.IndexFunc(d.Aliases, func(a api.Alias) bool { return a.Subnet == route }); i >= 0 {
-				note += " as " + d.Aliases[i].Range.String()
-			}
-			notes = append(notes, note)
-		}
-		if len(d.Shared) > 0 {
-			notes = append(notes, "shared address "+addressList(d.Shared))
-		}
-		if d.StandsBy != "" {
-			notes = append(notes, "standby for "+d.StandsBy)
-		}
-		t.row(columns(d.Name, d.Address.String(), d.Key.Short(), someOf(d.Networks, 3), lastSeen(d.Sighting), cmp.Or(d.Release, "-"), strings.Join(notes, ", "))...)
+		notes := lists.Map(words.Notes(d), func(n words.Note) string { return n.Say("2006-01-02 15:04 MST") })
+		t.row(columns(d.Name, d.Address.String(), d.Key.Short(), someOf(d.Networks, 3), words.LastSeen(d.Sighting).Say("2006-01-02 15:04"), cmp.Or(d.Release, "-"), strings.Join(notes, ", "))...)
 	}
 	t.flush()
 }

@@ -26,7 +26,7 @@ func TestEveryPageAt9800Devices(t *testing.T) {
 
 	tab.Click("Devices")
 	tab.See("1 to 100 of 9,800 devices")
-	tab.See("Mar 2027", "<b>0.5", "not in 2 min", "unknown", "clinic-88-gateway")
+	tab.See("Mar 2027", "<b>0.5", "not in 2m0s", "unknown", "clinic-88-gateway")
 	tab.Shoot("devices")
 	tab.Click("Next")
 	tab.See("101 to 200 of 9,800 devices")
@@ -97,7 +97,9 @@ func TestThePageShowsWhoIsShutOutWithoutARemoval(t *testing.T) {
 	tab.Click("Devices")
 	tab.See("expired", "until ", "2099")
 	c.quarantine.Store(true) // which changes neither the head nor the bars
-	tab.See("In quarantine: clinic-1-laptop-1", "quarantined")
+	tab.See("In quarantine: clinic-1-laptop-1", "in quarantine")
+	tab.Do(chromedp.SendKeys("#search", "Suspended"))
+	tab.See("1 to 1 of 1 device")
 }
 
 func BenchmarkLoad9800Devices(b *testing.B) {
@@ -151,7 +153,7 @@ func TestThePageShowsThePresentOrSaysThatItDoesNot(t *testing.T) {
 		"sites that are not heard yet": func(c *coop, tab *browser.Tab) {
 			c.restarted.Store(true)
 			tab.See("not yet")
-			tab.Miss("degraded", "48 h 0 min")
+			tab.Miss("degraded", "48h")
 		},
 		"selected text": func(c *coop, tab *browser.Tab) {
 			tab.See("3 of 5 signed")
@@ -176,7 +178,7 @@ func TestASearchFindsAnOwnersDevices(t *testing.T) {
 	tab.Go(url + "/#token=" + token)
 	tab.Click("Devices")
 	tab.Do(chromedp.SendKeys("#search", "ann lee"))
-	tab.See("1 to 1 of 1 device", "owner: Ann Lee")
+	tab.See("1 to 1 of 1 device", `owner "Ann Lee"`)
 }
 
 func TestALongNameLeavesRoomForTheOtherColumns(t *testing.T) {
@@ -196,14 +198,14 @@ func TestARefreshKeepsTheFocusAndTheSidewaysScroll(t *testing.T) {
 	t.Parallel()
 	c := new(coop)
 	tab, url := open(t, c)
-	tab.Do(chromedp.EmulateViewport(420, 900))
+	tab.Do(chromedp.EmulateViewport(660, 900))
 	tab.Go(url + "/#token=" + token)
 	tab.Click("Devices")
 	tab.See("as the gateways told it")
 	const table, next = `document.querySelector("#devices-view .card")`, `document.querySelector("#devices-view button:enabled")`
 	browser.Read(tab, chromedp.Evaluate[int](next+`.focus(), `+table+`.scrollLeft = 50`))
 	c.quarantine.Store(true)
-	tab.See("quarantined")
+	tab.See("in quarantine")
 	if !browser.Read(tab, chromedp.Evaluate[bool](`document.activeElement === `+next+` && `+table+`.scrollLeft === 50`)) {
 		t.Error("the reader's place is lost")
 	}

@@ -57,16 +57,16 @@ func Assets() fs.FS {
 // Handler serves the page and its data. The token must be too long to guess.
 func Handler(d Device, token string) http.Handler {
 	data := http.NewServeMux()
-	data.Handle("/data/status", answer(func(r *http.Request) (api.Status, error) { return d.Status(r.Context()) }))
-	data.Handle("/data/devices", answer(func(r *http.Request) ([]api.Device, error) {
+	data.Handle("/data/status", answer(func(r *http.Request) (statusView, error) { return viewStatus(d.Status(r.Context())) }))
+	data.Handle("/data/devices", answer(func(r *http.Request) ([]deviceView, error) {
 		all, err := d.Devices(r.Context())
-		return find(all, r.FormValue("find")), err
+		return viewDevices(all, r.FormValue("find")), err
 	}))
-	data.Handle("/data/seen", answer(func(r *http.Request) (api.Seen, error) { return d.Seen(r.Context()) }))
+	data.Handle("/data/seen", answer(func(r *http.Request) (seenView, error) { return viewSeen(d.Seen(r.Context())) }))
 	data.Handle("/data/waiting", answer(func(r *http.Request) (signer.Situation, error) { return d.Waiting(r.Context()) }))
 	data.Handle("/data/barred", answer(func(r *http.Request) ([]Barred, error) { return d.Barred(r.Context()) }))
-	data.Handle("/data/receipts", answer(func(r *http.Request) (api.Receipts, error) {
-		return d.Receipts(r.Context(), r.FormValue("device"))
+	data.Handle("/data/receipts", answer(func(r *http.Request) (receiptsView, error) {
+		return viewReceipts(d.Receipts(r.Context(), r.FormValue("device")))
 	}))
 	data.Handle("/data/log", answer(func(r *http.Request) ([]api.Entry, error) {
 		from, err := strconv.ParseUint(r.FormValue("from"), 10, 64)

@@ -1,16 +1,13 @@
-// Package search finds devices from what a person types into the console or the approval page.
+// Package search finds devices from what a person types into a command, the console or the approval page.
 package search
 
 import (
 	"slices"
 	"strings"
-	"unicode"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
-
-// maxWords bounds the work of one search. Later words are ignored.
-const maxWords = 16
 
 // A Device is what a search can match. All of it but Owner is in lower case.
 type Device struct {
@@ -21,77 +18,117 @@ type Device struct {
 	Notes []string
 }
 
-// A term is one word of a query, with the kind of label that it must match, if the query says.
-type term struct{ kind, word string }
+// Suspended holds the Notes of a device that is in quarantine.
+var Suspended = []string{"suspended", "quarantined", "in quarantine"}
 
-// Find returns the indices of the devices that match every word of a query. Spaces and commas part the words, and
-// a word may start with "tag:", "network:", "site:", "owner:" or "device:". Devices that match more words in
-// full come first, so that "clinic-1" is not lost in "clinic-10". The rest keep their order.
-func Find(devices []Device, query string) (found []int) {
-	terms, exact := parse(query, devices), make([]int, len(devices))
-	for i, d := range devices {
-		if slices.ContainsFunc(terms, func(t term) bool { return !t.matches(d) }) {
-			continue
+// Labels are what a device must have in full. An empty one asks for nothing.
+type Labels struct{ Network, Tag, Owner string }
+
+// Select returns the indices of the devices that have some labels. It is a query of "network:", "tag:" and "owner:", but takes no part of an owner.
+func Select(devices []Device, labels Labels) []int {
+	terms := []term{{kind: network, text: labels.Network}, {kind: tag, text: labels.Tag}, {kind: owner, text: labels.Owner}}
+	return index(devices).find(lists.Filter(terms, func(t term) bool { return t.text != "" }), folded)
+}
+
+// Find returns the indices of the devices that match every term of a query, whatever its case and accents.
+//
+// Spaces and commas part the terms, except in quotes. A bare word matches part of anything, and a quoted phrase whole words.
+// After "tag:", "network:", "site:", "device:" or "owner:" a term matches only that whole label, or failing
+// that whole words of an owner. The closest matches come first, and the rest keep their order.
+func Find(devices []Device, query string) []int {
+	c := index(devices)
+	found, whole := c.find(c.parse(query), words), fold(query)
+	theirs := lists.Filter(found, func(i int) bool { return whole != "" && c.owners[i] == whole })
+	return append(theirs, lists.Without(found, theirs)...)
+}
+
+// A closeness is how well a label matches a term.
+type closeness int
+
+const (
+	none    closeness = iota
+	part              // of a word
+	words             // some whole ones
+	folded            // all of it, but for accents
+	spelled           // all of it
+)
+
+// A catalogue is some devices, with each one's owner as a search compares it.
+type catalogue struct {
+	devices []Device
+	owners  []string
+}
+
+func index(devices []Device) catalogue {
+	return catalogue{devices, lists.Map(devices, func(d Device) string { return fold(d.Owner) })}
+}
+
+// find takes no match for a term with a kind that is looser than loosest.
+func (c catalogue) find(terms []term, loosest closeness) (found []int) {
+	scores, missed := make([]closeness, len(c.devices)), make([]bool, len(c.devices))
+	for _, t := range terms {
+		matches := c.match(t)
+		least := part
+		if t.kind != "" { // so that "owner:Jose" leaves out José, if there are both
+			least = max(loosest, slices.Max(append(matches, none)))
+		} else if t.quoted {
+			least = words
 		}
-		found = append(found, i)
-		for _, t := range terms {
-			if slices.Contains(t.labels(d), t.word) {
-				exact[i]++
-			}
+		for i, m := range matches {
+			scores[i], missed[i] = scores[i]+m, missed[i] || m < least
 		}
 	}
-	slices.SortStableFunc(found, func(a, b int) int { return exact[b] - exact[a] })
+	for i := range c.devices {
+		if !missed[i] {
+			found = append(found, i)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b int) int { return int(scores[b] - scores[a]) })
 	return found
 }
 
-func parse(query string, devices []Device) (terms []term) {
-	words := strings.FieldsFunc(strings.ReplaceAll(strings.ToLower(query), ":", ": "), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
-	networks := map[string]bool{}
-	for _, d := range devices {
-		for _, name := range d.Networks {
-			networks[name] = true
-		}
-	}
-	kind := ""
-	for words = words[:min(len(words), maxWords)]; len(words) > 0; {
-		word, used := firstName(words, networks)
-		if words = words[used:]; slices.Contains([]string{"tag:", "network:", "site:", "owner:", "device:"}, word) {
-			kind = word
-		} else {
-			terms, kind = append(terms, term{kind, word}), ""
-		}
-	}
-	return terms
-}
-
-// firstName joins the first words if they spell a network's name, as "clinic c" does. Otherwise it returns the first.
-func firstName(words []string, networks map[string]bool) (name string, used int) {
-	for used = len(words); used > 1; used-- {
-		for _, joint := range []string{"-", ""} {
-			if name = strings.Join(words[:used], joint); networks[name] {
-				return name, used
+// match says how well each device matches a term. It takes a word for a key only if that is as long as the part of a key that pages show.
+func (c catalogue) match(t term) []closeness {
+	text, typed := fold(t.text), Tidy(t.text)
+	mayBeKey := t.kind == "" && len(text) >= len(wire.Key{}.Short())
+	matches := make([]closeness, len(c.devices))
+	for i, d := range c.devices {
+		for _, labels := range c.labels(i, t.kind) {
+			for _, label := range labels {
+				matches[i] = max(matches[i], compare(label, text))
 			}
 		}
+		exactly := matches[i] == folded && (c.owners[i] != text || strings.EqualFold(d.Owner, typed))
+		if exactly || mayBeKey && strings.HasPrefix(d.Key.String(), text) {
+			matches[i] = spelled
+		}
 	}
-	return words[0], 1
+	return matches
 }
 
-func (t term) labels(d Device) []string {
-	switch t.kind {
-	case "tag:":
-		return d.Tags
-	case "network:", "site:":
-		return d.Networks
-	case "owner:":
-		return []string{strings.ToLower(d.Owner)}
-	case "device:":
-		return []string{d.Name}
+func (c catalogue) labels(i int, k kind) [5][]string {
+	switch d := &c.devices[i]; k {
+	case tag:
+		return [5][]string{d.Tags}
+	case network:
+		return [5][]string{d.Networks}
+	case owner:
+		return [5][]string{c.owners[i : i+1]}
+	case device:
+		return [5][]string{{d.Name}}
+	default:
+		return [5][]string{{d.Name}, c.owners[i : i+1], d.Networks, d.Tags, d.Notes}
 	}
-	return slices.Concat([]string{d.Name, strings.ToLower(d.Owner)}, d.Networks, d.Tags, d.Notes)
 }
 
-// matches takes a word for a key only if it is as long as the part of a key that pages show.
-func (t term) matches(d Device) bool {
-	isKey := len(t.word) >= len(d.Key.Short()) && strings.HasPrefix(d.Key.String(), t.word)
-	return isKey || slices.ContainsFunc(t.labels(d), func(label string) bool { return strings.Contains(label, t.word) })
+func compare(label, text string) closeness {
+	switch {
+	case text == "" || !strings.Contains(label, text):
+		return none
+	case label == text:
+		return folded
+	case strings.Contains(" "+strings.ReplaceAll(label, ",", " ")+" ", " "+strings.ReplaceAll(text, ",", " ")+" "):
+		return words
+	}
+	return part
 }

@@ -95,11 +95,11 @@ func Read[T any](b *Tab, action chromedp.Action[T]) T {
 // Go follows a link.
 func (b *Tab) Go(url string) { b.t.Helper(); b.Do(chromedp.Navigate(url)) }
 
-// Click presses the first link or button whose text is the given one, or for a device starts with it, as soon as a finger could.
+// Click presses the first link, button or summary whose text is the given one, or for a device starts with it, as soon as a finger could.
 func (b *Tab) Click(text string) {
 	b.t.Helper()
 	b.until("let "+text+" be pressed", func() bool {
-		return Read(b, chromedp.Evaluate[bool](fmt.Sprintf(`[...document.querySelectorAll("a, button")].some((button) => {
+		return Read(b, chromedp.Evaluate[bool](fmt.Sprintf(`[...document.querySelectorAll("a, button, summary")].some((button) => {
 			if (button.disabled || (button.matches(".device") ? button.firstChild : button).textContent !== %q) return false;
 			button.scrollIntoView({block: "center"});
 			const {x, y, width, height} = button.getBoundingClientRect();

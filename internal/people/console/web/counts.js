@@ -16,9 +16,9 @@ export const unasked = (members) => Math.min(mostUnasked, Math.floor(receiptsUna
 export const countOf = ({ key }) => counts.get(key)?.count;
 
 // keep notes some receipts, unless devices are still about to answer. It reports whether it did.
-export function keep({ key, signed, missing, counting }) {
+export function keep({ key, signed, missing, counting, unconfirmed }) {
   if (counting && missing?.length > 0) return false;
-  counts.set(key, { tried: Date.now(), count: { signed: signed?.length ?? 0, missing: missing?.length ?? 0, at: Date.now() } });
+  counts.set(key, { tried: Date.now(), count: { signed: signed?.length ?? 0, missing: missing?.length ?? 0, unconfirmed, at: Date.now() } });
   return true;
 }
 

@@ -22,6 +22,9 @@ export const button = (text, disabled, onclick) => Object.assign(el("button", te
 
 export const number = (n) => n.toLocaleString("en");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const moment = (time, timeStyle = "short") => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle });
+// say puts the reader's own time into one of the server's phrases.
+export const say = ({ before = "", time, after = "" }, timeStyle) => before + (time ? moment(time, timeStyle) : "") + after;
 export const short = (hash) => el("code.muted", hash.slice(0, 12));
 
 // folded draws the first items of a list, and the rest under a summary that opens them.
@@ -38,18 +41,19 @@ export const pills = (names, limit, tone) => folded(names ?? [], limit, (some) =
 
 export function table(headings, rows) {
   const head = el("thead", el("tr", headings.map((h) => el("th", h))));
-  return el("div.card", el("table", head, el("tbody", rows.map((row) => el("tr", row.map((cell) => el("td", cell)))))));
+  const cell = (content, i) => {
+    const node = el("td", content);
+    node.dataset.heading = headings[i]; // for a screen that is too narrow for columns
+    return node;
+  };
+  return el("div.card", el("table", head, el("tbody", rows.map((row) => el("tr", row.map(cell))))));
 }
 
-export function span(seconds) {
-  const s = Math.max(0, Math.floor(seconds));
-  if (s < 60) return `${s} s`;
-  if (s < 3600) return `${Math.floor(s / 60)} min`;
-  return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
+// A folded list with no id is known by its row or card, and by its place in that.
+function identity(details) {
+  const whole = details.closest("tr, .card") ?? details.parentNode;
+  return details.id || `${whole.firstChild.textContent} ${[...whole.querySelectorAll("details")].indexOf(details)}`;
 }
-
-// A folded list with no id is known by its row, and by what it starts with.
-const identity = (details) => details.id || `${details.closest("tr")?.firstChild.textContent} ${details.children[1]?.textContent.slice(0, 100)}`;
 
 // show puts children into a container, unless it holds just those already. The reader's open sections, focus and
 // sideways scroll stay. It returns false if it left the old ones, since the reader is selecting text in those.

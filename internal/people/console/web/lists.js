@@ -1,26 +1,19 @@
 // The long lists. Each shows a page at a time, so that its size never slows the browser.
 import { get, getList } from "./data.js";
-import { button, count, el, few, nothing, number, pill, pills, short, span, table } from "./dom.js";
+import { button, count, el, few, folded, moment, nothing, number, pill, pills, say, short, table } from "./dom.js";
 
 const devicesPage = 100;
 const expiryCheck = 30_000; // access ends by itself, with no change of the log
-const askEvery = 600_000, askSilentEvery = 15_000;
+const askEvery = 120_000, askSilentEvery = 15_000;
 export const historyPage = 50; // as the server sends them
 
-const go = (hash) => () => (location.hash = hash);
-const moment = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+const go = (hash) => () => {
+  location.hash = hash;
+  scrollTo(0, 0);
+};
 const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
 
-function notes(d) {
-  return el("div.pills",
-    d.voucher && pill("voucher", "good"),
-    d.quarantined && pill("quarantined", "bad"),
-    d.expired ? pill("expired", "bad") : d.expires && pill(`until ${new Date(d.expires).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`, "warn"),
-    d.owner && pill(`owner: ${d.owner}`),
-    d.via && pill(`phone via ${d.via}`, "warn"),
-    few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`),
-      ...(d.stands_by ? [`standby for ${d.stands_by}`] : [])], 6, pill));
-}
+const notes = (d) => folded(d.notes ?? [], 7, (some) => el("div.pills", some.map((note) => pill(say(note, "long"), note.tone))));
 
 // Asking the gateways takes seconds, so a later refresh shows the answer.
 let seen = { trouble: "Asking the gateways when each device was last seen…" };
@@ -35,23 +28,26 @@ function askGateways() {
     (error) => keep({ trouble: `Last seen is not known: ${error.message}` }, 0));
 }
 
+function askAgain({ target }) {
+  target.disabled = true;
+  if (askAt !== Infinity) askAt = 0;
+  askGateways();
+}
+
 function sighting(d) {
-  const s = seen.devices?.[d.key] ?? {};
-  const known = s.unseen_seconds !== undefined;
-  const when = s.last_seen && moment(s.last_seen);
-  const never = known ? `not in ${span(s.unseen_seconds)}` : el("span.muted", "unknown");
-  return [when ? `${when}${known && !s.or_later ? "" : " or later"}` : never, s.release ?? ""];
+  const { seen: when = seen.otherwise, release = "" } = seen.devices?.[d.key] ?? {};
+  return [when && say(when), release];
 }
 
 export async function devices(status, argument) {
   askGateways();
   const found = await getList(status, "devices", { find: document.getElementById("search").value }, Math.floor(Date.now() / expiryCheck));
-  if (found.length === 0) return nothing("No device matches.");
+  if (found.length === 0) return nothing("No device matches. A word after network:, tag:, owner: or device: must be whole.");
   const start = Math.min(whole(argument, 0), found.length - 1);
   const page = found.slice(start, start + devicesPage);
   return [
     seen.trouble && el("p.muted", seen.trouble),
-    seen.asked && el("p.muted", `Last seen is as the gateways told it at ${moment(seen.asked)}.`),
+    seen.asked && el("p.muted.asked", `Last seen is as the gateways told it at ${moment(seen.asked, "medium")}.`, button("Ask again", askAt === Infinity, askAgain)),
     seen.silent?.length > 0 && el("div.muted", "These gateways did not answer:", pills(seen.silent, 8, "warn")),
     table(["Name", "Address", "Networks", "Key", "Last seen", "Release", "Notes"],
       page.map((d) => [el("div.name", d.name), el("code", d.address), pills(d.networks, 3), short(d.key), ...sighting(d), notes(d)])),
@@ -96,7 +92,7 @@ function deciders(e) {
 export async function history(status, argument) {
   const end = Math.min(whole(argument, status.position), status.position);
   const entries = await entriesTo(status, end);
-  const suspension = (s) => `later, ${s.device} was suspended by ${s.by.join(", ")}, and ${s.end ?? "still is"}`;
+  const suspension = (s) => `on ${moment(s.from)}, ${s.device} was suspended by ${s.by.join(", ")}, and ${s.end ?? "still is"}${s.until ? ` on ${moment(s.until)}` : ""}`;
   return [
     entries.length > 0 && table(["Position", "What it did", "Decided by", "Logged", "Entry"], entries.map((e) => [
       number(e.position),

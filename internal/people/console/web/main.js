@@ -6,13 +6,13 @@ import { overview } from "./overview.js";
 import { removals } from "./removals.js";
 
 const pages = new Map(Object.entries({ overview, devices, removals, history }));
-const every = 2000, typingPause = 150;
+const every = 2000, typingPause = 150, slow = 1500;
 
 function alerts(s) {
+  if (s.removed) return notice("bad", "This device has been removed.");
   return [
     s.frozen && notice("bad", el("strong", "The log is frozen. "), `There is proof against ${s.convicted.join(", ")}.`),
-    s.removed && notice("bad", "This device has been removed."),
-    !s.member && !s.removed && notice("warn", s.links?.length > 0 ? "This device is waiting for the admins to add it."
+    !s.member && notice("warn", s.links?.length > 0 ? "This device is waiting for the admins to add it."
       : "This device is in touch with no other, so it cannot tell whether the admins have added it."),
     s.reported?.length > 0 && notice("bad", el("strong", "Reported, to be removed: "), `${s.reported.join(", ")}. Run qmesh pending.`),
     s.removing?.length > 0 && notice("bad", el("strong", "A removal waits for more admins: "), `${s.removing.join(", ")}.`),
@@ -33,8 +33,9 @@ async function refresh() {
   const name = pages.has(asked) ? asked : "overview";
   for (const section of document.querySelectorAll("section")) section.hidden = section.dataset.page !== name;
   for (const a of document.querySelectorAll("nav a")) a.ariaCurrent = a.hash === `#${name}` ? "page" : null;
+  const late = setTimeout(() => turn === latest && show("trouble", notice("warn", el("strong", "Not up to date: "), "the daemon is slow to answer.")), slow);
   try {
-    const status = await get("status");
+    const status = await get("status").finally(() => clearTimeout(late));
     const view = await pages.get(name)(status, decodeURIComponent(argument));
     if (turn !== latest) return;
     document.title = `${status.name} · qmesh`;

@@ -1,20 +1,13 @@
 // How far each recent removal has spread, by signed receipts.
 import { countOf, follow, keep, unasked } from "./counts.js";
 import { get, getList } from "./data.js";
-import { bar, button, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
+import { bar, button, count, el, link, nothing, number, pill, pills, say } from "./dom.js";
 import { historyPage } from "./lists.js";
 
-function leases(r) {
-  if (r.passed_over) return `Their leases have no known end until the vouchers that a reseat passed over have signed, or are removed: ${r.passed_over.join(", ")}.`;
-  if (!r.leases_end) return "Their leases have no known end until a quorum of vouchers has signed.";
-  const end = new Date(r.leases_end);
-  const left = (end - Date.now()) / 1000;
-  const when = end.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
-  return left > 0 ? `Their leases end by ${when}, in ${span(left)}.` : `Their leases ended by ${when}.`;
-}
+const mostNamed = 300;
 
 function progress(r) {
-  const [signed, missing, unheard] = [r.signed ?? [], r.missing ?? [], r.unheard ?? []];
+  const [signed, missing, unheard] = [r.signed ?? [], r.missing ?? [], r.missed ?? []];
   const total = signed.length + missing.length;
   const counting = r.counting && missing.length > 0;
   const tone = missing.length ? "warn" : "good";
@@ -23,9 +16,11 @@ function progress(r) {
     bar(signed.length, total, tone),
     counting && el("p.muted", "Counting the devices that have cut it off…"),
     !counting && unheard.length > 0 && [el("p", `Not heard from ${count(unheard.length, "site")}:`), pills(unheard, 30, "bad")],
+    !counting && r.note && el("p", `${r.note}.`),
     !counting && missing.length > 0 && [
-      Object.assign(el("details", el("summary", `${count(missing.length, "device")} without a receipt`), pills(missing, 300)), { id: `missing-${r.key}` }),
-      el("p.muted", leases(r)),
+      Object.assign(el("details", el("summary", `${count(missing.length, "device")} without a receipt`), pills(missing.slice(0, mostNamed), mostNamed),
+        missing.length > mostNamed && el("p.muted", "See the rest with ", el("code", "qmesh receipts --all"), ".")), { id: `missing-${r.key}` }),
+      el("p.muted", `Their leases ${say(r.leases, "long")}.`),
     ]);
 }
 
@@ -55,12 +50,13 @@ async function logged(status) {
   return { found };
 }
 
-const unfinished = (removal) => countOf(removal)?.missing > 0;
+const unfinished = (removal) => countOf(removal)?.missing > 0 && !countOf(removal).unconfirmed;
 
 function mark(removal) {
   const c = countOf(removal);
   const [state, tone] = !c ? ["not counted"]
-    : c.missing > 0 ? [`${number(c.signed)} of ${number(c.signed + c.missing)}, ${span((Date.now() - c.at) / 1000)} ago`, "bad"]
+    : c.unconfirmed ? [`${number(c.signed)} of ${number(c.signed + c.missing)}; the rest fell silent later`, "warn"]
+    : c.missing > 0 ? [`${number(c.signed)} of ${number(c.signed + c.missing)}, at ${new Date(c.at).toLocaleTimeString("en-GB", { timeStyle: "short" })}`, "bad"]
     : ["complete", "good"];
   return link(`#removals/${removal.key}`, pill(`${removal.name}: ${state}`, tone));
 }
