@@ -1,7 +1,6 @@
 package desks
 
 import (
-	"strings"
 	"testing"
 	"time"
 

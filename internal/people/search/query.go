@@ -48,19 +48,18 @@ func (c catalogue) parse(query string) (terms []term) {
 		}
 	}
 	for len(typed) > 0 {
-		first, used := typed[0], 1
+		first, names, joints := typed[0], networks, []string{"-", ""}
 		if first.kind == owner {
-			first.text, used = firstName(typed, owners, " ", ", ")
-		} else {
-			first.text, used = firstName(typed, networks, "-", "")
+			names, joints = owners, []string{" ", ", "}
 		}
-		terms, typed = append(terms, first), typed[used:]
+		text, used := firstName(typed, names, joints)
+		terms, typed = append(terms, term{first.kind, text, first.quoted}), typed[used:]
 	}
 	return terms
 }
 
 // firstName joins the first terms if they spell one of some names, as "clinic c" does. Otherwise it returns the first.
-func firstName(terms []term, names map[string]bool, joints ...string) (name string, used int) {
+func firstName(terms []term, names map[string]bool, joints []string) (name string, used int) {
 	texts := []string{terms[0].text}
 	for _, t := range terms[1:] {
 		if t.kind != "" || t.quoted || terms[0].quoted {
