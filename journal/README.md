@@ -114,6 +114,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [incident-record](incident-record.md) | What proves a cut-off to an auditor, after the membership has changed? |
 | [demo](demo.md) | What must the demo show to prove a cut-off? |
 | [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
+| [what-the-pages-say](what-the-pages-say.md) | How does an admin learn what came of a tap, and why do the pages and the commands agree? |
 | [seeing-the-fleet](seeing-the-fleet.md) | How does every voucher know of a dark clinic in two minutes, when hubs may lie? |
 | [tests-that-can-fail](tests-that-can-fail.md) | Which security checks could be deleted with no test failing? |
 | [quick-ci](quick-ci.md) | What did the checks run twice or leave idle, and which may overlap? |
