@@ -223,6 +223,9 @@ func (a *app) devicesCommand() *cobra.Command {
 			if len(devices) == 0 {
 				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
 			}
+			if err := checkLabels(devices, network, tag); err != nil {
+				return err
+			}
 			devices = orEmpty(words.Select(devices, search.Labels{Network: network, Tag: tag, Owner: owner}))
 			if sightings.asked() {
 				if devices, err = a.addSightings(ctx, svc, devices, sightings); err != nil {
@@ -237,6 +240,17 @@ func (a *app) devicesCommand() *cobra.Command {
 	cmd.Flags().StringVar(&owner, "owner", "", "only the devices of a `PERSON`")
 	sightings.register(cmd)
 	return a.withJSON(cmd)
+}
+
+// checkLabels refuses a network or a tag that no device has, since an empty list would pass for an answer. A leaver owns none.
+func checkLabels(devices []api.Device, network, tag string) error {
+	switch none := func(l search.Labels) bool { return len(devices) > 0 && len(words.Select(devices, l)) == 0 }; {
+	case none(search.Labels{Network: network}):
+		return withNext(fmt.Errorf("no device is in the network %.80q", network), "check its spelling in 'qmesh devices'")
+	case none(search.Labels{Tag: tag}):
+		return withNext(fmt.Errorf("no device has the tag %.80q", tag), "check its spelling in 'qmesh devices'")
+	}
+	return nil
 }
 
 func (a *app) printDevices(devices []api.Device, seen bool) {
