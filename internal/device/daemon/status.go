@@ -51,7 +51,7 @@ func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 	}
 	d.describeMembership(&s, v, heard)
 	if s.Removed { // it never hears how any of these ended
-		s.Waiting, s.Removing, s.Reported = 0, nil, nil
+		s.Waiting, s.Removing, s.Reported = 0, []string{}, []string{}
 	}
 	if d.mesh != nil {
 		d.describeNetwork(&s, v)
