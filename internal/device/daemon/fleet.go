@@ -184,4 +184,3 @@ func (d *Daemon) reportAll(events []view.Event) {
 		}
 	})
 }
-
