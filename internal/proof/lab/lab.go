@@ -37,7 +37,7 @@ type Options struct {
 	Machines []netip.AddrPort
 	Index    int
 	// Program, if set, is another build of qmesh-lab, on which every device begins.
-	// It writes their databases itself, from a log in Format.
+	// It must read the databases that this one writes, of a log in Format.
 	Program string
 	Format  uint64
 	// Progress, if not nil, is told what the lab is doing.

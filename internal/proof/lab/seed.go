@@ -32,7 +32,7 @@ type organisation struct {
 	pins map[int]chain.Pin
 }
 
-// template names the database that a device starts with, or the export from which another build makes it.
+// template names the database that a device starts with.
 func (l *Lab) template(d *scenario.Device) string {
 	return filepath.Join(l.options.State, "templates", fmt.Sprintf("behind-%d-voucher-%t", d.Behind, d.Voucher))
 }
@@ -61,9 +61,6 @@ func (l *Lab) seed(ctx context.Context) error {
 		}
 		if err := identity.Create(n.state()); err != nil {
 			return err
-		}
-		if l.options.Program != "" {
-			return n.importTemplate()
 		}
 		return copyFile(n.database(), l.template(n.Device))
 	})
@@ -175,12 +172,6 @@ func (l *Lab) writeTemplates(behind int) error {
 		if n.Voucher {
 			held = l.org.History
 		}
-		if l.options.Program != "" {
-			if err := os.WriteFile(name, held().Encode(), 0o600); err != nil {
-				return err
-			}
-			continue
-		}
 		db, err := store.Open(name, 0, func(uint64, error) {})
 		if err != nil {
 			return err
@@ -189,16 +180,6 @@ func (l *Lab) writeTemplates(behind int) error {
 		if err := db.Close(); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// importTemplate is off the record, since the run has not begun.
-func (n *node) importTemplate() error {
-	cmd := self(commandRole, "--state", n.state(), "import", n.lab.template(n.Device))
-	cmd.Path = n.lab.options.Program
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("import: %w: %s", err, out)
 	}
 	return nil
 }
