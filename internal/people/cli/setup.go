@@ -45,6 +45,7 @@ can reach. First have each admin run "qmesh keygen" and send you the .pub file.`
 			} else if o.Quorum <= n/2 || o.Quorum > n {
 				return usagef("--quorum must be a majority of the %s, from %d to %d", count(n, "admin"), n/2+1, n)
 			}
+			o.Name = deviceName(o.Name)
 			log, err := daemon.Init(a.state, o)
 			if err != nil {
 				return occupied(err)
@@ -58,7 +59,7 @@ can reach. First have each admin run "qmesh keygen" and send you the .pub file.`
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&files, "admin", nil, "an admin's public key `FILE`; repeatable")
-	f.StringVar(&o.Name, "name", "", "name this device `DEVICE`")
+	f.StringVar(&o.Name, "name", "", nameHelp)
 	f.StringVar(&o.Network, "network", "", "put this device in network `NET`")
 	f.StringArrayVar(&o.Endpoints, "endpoint", nil, endpointHelp)
 	f.IntVar(&o.Quorum, "quorum", 0, "a change needs `K` admins (default: a simple majority)")
@@ -138,7 +139,7 @@ standard input.`,
 			if err != nil {
 				return err
 			}
-			r, err := daemon.Join(a.state, invitation, name, endpoints)
+			r, err := daemon.Join(a.state, invitation, deviceName(name), endpoints)
 			if err != nil {
 				return occupied(err)
 			}
@@ -150,10 +151,21 @@ standard input.`,
 			return report(a, request, func() { a.printf("%s", request.Request) })
 		},
 	}
-	cmd.Flags().StringVar(&name, "name", "", "name this device `DEVICE`")
+	cmd.Flags().StringVar(&name, "name", "", nameHelp)
 	cmd.Flags().StringArrayVar(&endpoints, "endpoint", nil, endpointHelp)
 	require(cmd, "name")
 	return a.withJSON(cmd)
+}
+
+const nameHelp = "name this device `DEVICE`; a host's name loses its capitals and its domain"
+
+// deviceName makes a name in the mesh of a host's, such as DESKTOP_7 or pc1.example.org.
+func deviceName(host string) string {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return host // which is refused
+	}
+	name, _, _ := strings.Cut(host, ".")
+	return strings.ReplaceAll(strings.ToLower(name), "_", "-")
 }
 
 // readInvitation takes several arguments because a shell splits a wrapped line.

@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/network/route"
+	"qmesh/internal/people/words"
 )
 
 // A probe asks the network something in the background, while a page wants to know, so that no state waits for it.
@@ -216,7 +217,7 @@ func (d *Desk) receipts(key wire.Key) *cutOff {
 		got, err := r.verifier.Receipts(ctx, key.String())
 		count := cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing)}
 		if !got.Counting {
-			count.Unheard, count.Missing = got.Unheard, got.Missing[:min(len(got.Missing), maxMissing)]
+			count.Unheard, count.Missing = words.Missed(got), got.Missing[:min(len(got.Missing), maxMissing)]
 		}
 		return count, err
 	})
