@@ -23,15 +23,20 @@ var (
 		NilContainers: cbor.NilContainerAsEmpty,
 		TagsMd:        cbor.TagsForbidden,
 	}.UserBufferEncMode())
-	decoder = must(cbor.DecOptions{
+	decoder     = newDecoder(cbor.ExtraDecErrorUnknownField)
+	openDecoder = newDecoder(cbor.ExtraDecErrorNone)
+)
+
+func newDecoder(refuses cbor.ExtraDecErrorCond) cbor.DecMode {
+	return must(cbor.DecOptions{
 		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,
 		MaxNestedLevels:   MaxNesting,
 		MaxArrayElements:  MaxElements,
-		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+		ExtraReturnErrors: refuses,
 	}.DecMode())
-)
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -71,6 +76,19 @@ func DecodeVouched[T any](data []byte) (T, error) {
 	}
 	if !bytes.Equal(Append(make([]byte, 0, len(data)), &v), data) {
 		return zero, fmt.Errorf("%w: not in canonical form", ErrMalformed)
+	}
+	return v, nil
+}
+
+// DecodeUnsigned reads a message that nobody signs, hashes or stores. It ignores
+// the fields that it does not know, so that a later release can add some.
+func DecodeUnsigned[T any](data []byte) (T, error) {
+	var v, zero T
+	if err := Measure[T](data); err != nil {
+		return zero, err
+	}
+	if err := openDecoder.Unmarshal(data, &v); err != nil {
+		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return v, nil
 }

@@ -55,7 +55,7 @@ func (t *Tunnel) keepFence() {
 }
 
 func (t *Tunnel) prove(to wire.Key, answer onlink.Answer) {
-	t.cfg.Mux.Send(to, packet.Handshakes, envelope.Message{Kind: envelope.Proof, Nonce: answer}.Encode())
+	t.cfg.Mux.Send(to, packet.Handshakes, envelope.Proof{Answer: answer}.Encode())
 }
 
 // SignIn is osnet.Interface's.

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/envelope"
-	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/wg"
@@ -179,40 +176,4 @@ func (t *Tunnel) write(bufs [][]byte, c clearance) {
 		}
 		bufs = bufs[n:]
 	}
-}
-
-// receiveEnvelope runs on the Mux's reader, so it only queues.
-func (t *Tunnel) receiveEnvelope(from wire.Key, body []byte) {
-	if refusal := t.dispatch(from, body); refusal != "" {
-		t.counts.drop(refusal, 1)
-	}
-}
-
-func (t *Tunnel) dispatch(from wire.Key, body []byte) wire.Refusal {
-	if len(body) > envelope.MaxBytes {
-		return wire.ErrOversized
-	}
-	m, err := envelope.Decode(body)
-	if err != nil {
-		return cmp.Or(t.filter.Refuses(from), wire.ErrMalformed)
-	}
-	switch m.Kind {
-	case envelope.Proof: // it needs no lease, so that a lapse does not take the LAN away
-		if t.host != nil {
-			t.host.Heard(from, m.Nonce)
-		}
-		t.seat.Proof(from, m.Nonce)
-		return ""
-	case envelope.EchoRequest, envelope.EchoReply:
-		t.receiveEcho(from, m)
-		return ""
-	case envelope.LeadQuery, envelope.LeadReply:
-		return t.receiveLead(from, m)
-	case envelope.Inquiry, envelope.Reply:
-		if refusal := t.filter.Refuses(from); filter.Final(refusal) {
-			return refusal
-		}
-		return t.prober.Receive(from, m)
-	}
-	return t.sessions.Receive(from, m)
 }

@@ -7,7 +7,6 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/gateway/pair"
 	"qmesh/internal/device/tunnel/envelope"
-	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 	"qmesh/internal/network/transport"
@@ -68,20 +67,6 @@ func (t *Tunnel) leadsTo(link int, hosts netip.Prefix) bool {
 // vouchesFor is isHome for a proof, which a machine that may be on the wrong LAN must not give.
 func (t *Tunnel) vouchesFor(link int, hosts netip.Prefix) bool {
 	return t.seat.Vouches() && t.isHome(link, hosts)
-}
-
-// receiveLead needs no lease, so that a pair can move the lead away from a member that has lapsed.
-func (t *Tunnel) receiveLead(from wire.Key, m envelope.Message) wire.Refusal {
-	if refusal := t.filter.Refuses(from); filter.Final(refusal) {
-		return refusal
-	}
-	if m.Kind == envelope.LeadQuery {
-		t.seat.Query(from, m)
-	} else {
-		t.seat.Reply(from, m)
-		t.finder.Reply(from, m)
-	}
-	return ""
 }
 
 // A leaderMux sends to phones only while this device may.

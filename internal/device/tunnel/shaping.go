@@ -71,26 +71,31 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 	now, tcp := t.sessions.Uptime(), header.IPv4(bufs[0][ippacket.Headroom:]).Protocol() == policy.TCP
 	if before, due := p.Shaped.Sending(now, len(bufs), shaper.Size(bufs), tcp); due {
 		if way := t.cfg.Mux.Way(p.Remote()); !way.Local {
-			probe := envelope.Message{Kind: envelope.EchoRequest, Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
+			probe := envelope.EchoRequest{Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
 			t.cfg.Mux.Send(p.Remote().Key, packet.Echoes, probe.Encode())
 		}
 	}
 }
 
-// receiveEcho answers a probe or takes in the answer. It runs on the Mux's reader, so that no queue of this device's adds to the delay.
-func (t *Tunnel) receiveEcho(from wire.Key, m envelope.Message) {
+// answerEcho runs on the Mux's reader, so that no queue of this device's adds to the delay.
+func (t *Tunnel) answerEcho(from wire.Key, m envelope.EchoRequest) {
 	p, now := t.sessions.Known(from), t.sessions.Uptime()
-	switch {
-	case p == nil:
-	case m.Kind == envelope.EchoRequest:
-		if received, ok := p.Shaped.Answer(); ok && t.filter.Refuses(from) == "" {
-			m.Echo.Arrived, m.Echo.ArrivedBytes = now, received
-			t.cfg.Mux.Send(from, packet.Echoes, envelope.Message{Kind: envelope.EchoReply, Life: m.Life, Echo: m.Echo}.Encode())
-		}
-	case m.Life == p.Life() && !t.cfg.Uplink.Off:
-		free := !p.Shaped.Limited()
-		if t.shaping.Observe(now, t.cfg.Clock.Now().Wall, &p.Shaped, shaper.Echo(m.Echo)); free && p.Shaped.Limited() {
-			t.cfg.Logger.Debug("a tunnel has learnt its path's rate", "peer", from.Short(), "kbit", int(t.shaping.Rate(&p.Shaped)/shaper.Kbit))
-		}
+	if p == nil {
+		return
+	}
+	if received, ok := p.Shaped.Answer(); ok && t.filter.Refuses(from) == "" {
+		m.Echo.Arrived, m.Echo.ArrivedBytes = now, received
+		t.cfg.Mux.Send(from, packet.Echoes, envelope.EchoReply(m).Encode())
+	}
+}
+
+func (t *Tunnel) observeEcho(from wire.Key, m envelope.EchoReply) {
+	p, now := t.sessions.Known(from), t.sessions.Uptime()
+	if p == nil || m.Life != p.Life() || t.cfg.Uplink.Off {
+		return
+	}
+	free := !p.Shaped.Limited()
+	if t.shaping.Observe(now, t.cfg.Clock.Now().Wall, &p.Shaped, shaper.Echo(m.Echo)); free && p.Shaped.Limited() {
+		t.cfg.Logger.Debug("a tunnel has learnt its path's rate", "peer", from.Short(), "kbit", int(t.shaping.Rate(&p.Shaped)/shaper.Kbit))
 	}
 }

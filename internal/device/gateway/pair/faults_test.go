@@ -556,7 +556,7 @@ func TestANewConnectionIsMirroredAheadOfAPortScan(t *testing.T) {
 	w.first.filter.Gate.Resume(notes, false, w.now, func() {})
 	w.first.seat.cfg.Send = func(_ wire.Key, reply envelope.Message) { // it dies after one more message
 		w.first.seat.cfg.Send = func(wire.Key, envelope.Message) {}
-		w.spare.seat.Reply(w.first.view.Self, reply)
+		w.spare.seat.Reply(w.first.view.Self, reply.(envelope.LeadReply))
 	}
 	w.now += askEvery
 	w.spare.seat.tick()

@@ -89,7 +89,7 @@ func (f *Finder) follow(gateway wire.Key, p *followed, leader wire.Key) {
 }
 
 // Reply takes a member's answer to a query.
-func (f *Finder) Reply(from wire.Key, reply envelope.Message) {
+func (f *Finder) Reply(from wire.Key, reply envelope.LeadReply) {
 	r, now := f.filter.View().Roster, f.filter.Clock.Now().Boot
 	sender, ok := r.Member(from)
 	if !ok {

@@ -34,12 +34,12 @@ type mirror struct {
 // restart has everything sent afresh.
 func (m *mirror) restart() { m.follower = nonce{} }
 
-func (m *mirror) next(cfg Config, query envelope.Message, now time.Duration) envelope.Handover {
-	if m.sent == nil || m.follower != query.Nonce || m.position != query.Newest || now-m.began >= refreshNotesEvery || m.notes.Overrun() {
-		m.follower, m.position, m.began, m.sent = query.Nonce, query.Newest, now, map[netip.Addr]envelope.Phone{}
+func (m *mirror) next(cfg Config, query envelope.LeadQuery, now time.Duration) envelope.Handover {
+	if m.sent == nil || m.follower != query.Nonce || m.position != query.Position || now-m.began >= refreshNotesEvery || m.notes.Overrun() {
+		m.follower, m.position, m.began, m.sent = query.Nonce, query.Position, now, map[netip.Addr]envelope.Phone{}
 		m.notes = policy.Backlog{}
 		m.notes.Add(cfg.Gate.PartnerNotes(true, now))
-	} else if m.offered.Batch != 0 && m.offered.Batch != query.Handover.Batch {
+	} else if m.offered.Batch != 0 && m.offered.Batch != query.Wants.After {
 		return m.offered
 	}
 	m.offered = envelope.Handover{Phones: m.movedPhones(cfg.Phones.PhonesHeard())}

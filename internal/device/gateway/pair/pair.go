@@ -34,8 +34,8 @@ func newNonce() (n nonce) {
 	return n
 }
 
-func (n nonce) query(now time.Duration) envelope.Message {
-	return envelope.Message{Kind: envelope.LeadQuery, Nonce: n, Sent: now}
+func (n nonce) query(now time.Duration) envelope.LeadQuery {
+	return envelope.LeadQuery{Nonce: n, Sent: now}
 }
 
 // A word is the latest claim of one member of a pair.
@@ -46,7 +46,7 @@ type word struct {
 }
 
 // take reports whether a reply is to a newer query than the last, and keeps it if so.
-func (w *word) take(reply envelope.Message, own nonce, now time.Duration) bool {
+func (w *word) take(reply envelope.LeadReply, own nonce, now time.Duration) bool {
 	if reply.Nonce != own || reply.Sent <= max(w.asked, now-maxRoundTrip) || reply.Sent > now {
 		return false
 	}

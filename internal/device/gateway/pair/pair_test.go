@@ -55,7 +55,7 @@ type node struct {
 	priority, takeovers, calls int
 	// unopposed counts the ticks for which it has heard no better holder.
 	unopposed int
-	last      envelope.Message
+	last      envelope.LeadReply
 	// dir is its state directory, if it has one.
 	dir string
 	// second is true while it is on the pair's second LAN.
@@ -152,11 +152,13 @@ func (w *world) boot(n *node) {
 			w.t.Fatal(err)
 		}
 		peer := w.nodes()[to[0]-1]
-		switch {
-		case n.cut || peer.cut || peer.view.IsBarred(n.view.Self):
-		case m.Kind == envelope.LeadQuery:
+		if n.cut || peer.cut || peer.view.IsBarred(n.view.Self) {
+			return
+		}
+		switch m := m.(type) {
+		case envelope.LeadQuery:
 			peer.seat.Query(n.view.Self, m)
-		default:
+		case envelope.LeadReply:
 			if m.Claim.Leads {
 				peer.last = m
 			}
@@ -389,7 +391,7 @@ func TestALeaderThatLosesOnlyItsLANYields(t *testing.T) {
 
 func TestOnlyThePartnerIsHandedAnything(t *testing.T) {
 	w := newWorld(t)
-	query := envelope.Message{Kind: envelope.LeadQuery, Handover: envelope.Handover{WantsKeys: true}}
+	query := envelope.LeadQuery{Wants: envelope.Wants{Keys: true}}
 	if w.first.seat.Query(w.far.view.Self, query); w.far.last.Handover.Keys != nil {
 		t.Error("another member is sent the keys")
 	}
@@ -425,7 +427,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 		h.Site.ReachesHub, h.Site.LANs, h.Site.Takeovers = true, math.MaxUint16, math.MaxUint8
 		h.Site.Forwarded, h.Site.OnlyPhones = true, true
 		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
-		body := envelope.Message{Kind: envelope.LeadReply, Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
+		body := envelope.LeadReply{Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {
 			t.Errorf("%d bytes: %v", len(body), err)
 		}

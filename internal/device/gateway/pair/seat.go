@@ -404,10 +404,10 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 	return append(effects, func() { s.cfg.Send(to, query) })
 }
 
-func (s *Seat) query(now time.Duration) envelope.Message {
+func (s *Seat) query(now time.Duration) envelope.LeadQuery {
 	query := s.nonce.query(now)
-	query.Index, query.Newest = envelope.WantsSite, s.cfg.View().Position
-	s.asked, query.Handover = now, envelope.Handover{WantsKeys: s.arming.wantsKeys(s.partner.Key), Batch: s.told.Batch}
+	query.WantsSite, query.Position = envelope.Set, s.cfg.View().Position
+	s.asked, query.Wants = now, envelope.Wants{Keys: s.arming.wantsKeys(s.partner.Key), After: s.told.Batch}
 	return query
 }
 
@@ -433,39 +433,37 @@ func (s *Seat) Mute() bool {
 func (s *Seat) isPartner(key wire.Key) bool { return s.partner != nil && s.partner.Key == key }
 
 // Query answers a member that asks who leads. Only the partner is handed anything.
-func (s *Seat) Query(from wire.Key, query envelope.Message) {
+func (s *Seat) Query(from wire.Key, query envelope.LeadQuery) {
 	now := s.cfg.Clock.Now().Boot
-	reply := envelope.Message{Kind: envelope.LeadReply, Nonce: query.Nonce, Sent: query.Sent}
+	reply := envelope.LeadReply{Nonce: query.Nonce, Sent: query.Sent}
 	s.mu.Lock()
 	reply.Claim = s.standing.own
 	reply.Claim.Leads = reply.Claim.Leads && s.standing.carries() && now-s.ticked < silentAfter
 	if s.isPartner(from) {
 		reply.Handover = s.handOver(query, now)
-		reply.Newest, reply.Stamp = uint64(s.cfg.Stamps.Ceiling()), time.Now().UnixNano()
+		reply.Ceiling, reply.Wall = uint64(s.cfg.Stamps.Ceiling()), time.Now().UnixNano()
 		if s.needsLead(now) && s.standing.own.Fit {
-			reply.Index = envelope.NeedsLead
+			reply.NeedsLead = envelope.Set
 		}
 	}
 	s.mu.Unlock()
 	s.cfg.Send(from, reply)
 }
 
-func (s *Seat) handOver(query envelope.Message, now time.Duration) (h envelope.Handover) {
+func (s *Seat) handOver(query envelope.LeadQuery, now time.Duration) (h envelope.Handover) {
 	settled, keys := s.standing.own.Leads || s.standing.partner.Leads, s.keys
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
-	case query.Handover.WantsKeys && !s.standing.standby && s.canMove(now) && settled:
+	case query.Wants.Keys && !s.standing.standby && s.canMove(now) && settled:
 		h.Keys = sealKeys(keys, s.members)
 	// The phones may know a key that only the standby has, from a backup or an earlier partner.
-	case query.Handover.WantsKeys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
+	case query.Wants.Keys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
 		h.Keys = sealKeys(lists.Filter(keys[1:], s.isNoMembers), s.members)
 	default:
 		h = s.mirror.next(s.cfg, query, now)
 	}
 	h.Ready, h.Port = s.ready(now), s.cfg.Port
-	if query.Index == envelope.WantsSite {
-		h.Site = s.site(h.Keys == nil && h.Batch == 0)
-	}
+	h.Site = s.site(h.Keys == nil && h.Batch == 0)
 	return h
 }
 
@@ -485,7 +483,7 @@ func (s *Seat) site(room bool) (site envelope.Site) {
 }
 
 // Reply takes a member's answer to a query.
-func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
+func (s *Seat) Reply(from wire.Key, reply envelope.LeadReply) {
 	now := s.cfg.Clock.Now().Boot
 	s.mu.Lock()
 	if !s.isPartner(from) || !s.said.take(reply, s.nonce, now) {
@@ -503,13 +501,13 @@ func (s *Seat) Reply(from wire.Key, reply envelope.Message) {
 	if mayHaveLed && s.standing.own.Leads {
 		s.callBacks = []time.Duration{now + callBackAfter, now + callBackAgain}
 	}
-	s.told, s.partnerNeedsLead = h, reply.Index == envelope.NeedsLead
+	s.told, s.partnerNeedsLead = h, reply.NeedsLead == envelope.Set
 	s.arming.meet(h.Site.Neighbours)
-	s.cfg.Stamps.Raise(int64(reply.Newest))
+	s.cfg.Stamps.Raise(int64(reply.Ceiling))
 	if reply.Claim.Leads { // it may call a phone, and die before it has said so
-		s.cfg.Stamps.Pass(time.Unix(0, reply.Stamp).Add(silentAfter))
+		s.cfg.Stamps.Pass(time.Unix(0, reply.Wall).Add(silentAfter))
 	}
-	var query envelope.Message
+	var query envelope.LeadQuery
 	more := h.Batch != 0 && (len(h.Notes) == envelope.MaxHandedNotes || len(h.Phones) > 0)
 	if more {
 		query = s.query(now)

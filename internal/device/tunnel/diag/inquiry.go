@@ -18,8 +18,6 @@ const (
 	inquireEvery = 500 * time.Millisecond
 	// A finding must fit in an envelope.
 	maxObstacles, maxObstacleBytes = 2, 420
-	// unservedField is the key of Finding.Unserved. A daemon of the last release sends that field only if the inquiry names it.
-	unservedField = 7
 )
 
 // Inspect gives this device's finding.
@@ -62,7 +60,7 @@ func (p *Prober) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, e
 	p.inquiries.Store(key, answer)
 	defer p.inquiries.Delete(key)
 	for {
-		p.cfg.Mux.Send(peer, packet.Handshakes, envelope.Message{Kind: envelope.Inquiry, Nonce: key.nonce, Flow: f, Newest: unservedField}.Encode())
+		p.cfg.Mux.Send(peer, packet.Handshakes, envelope.Inquiry{Nonce: key.nonce, Flow: f}.Encode())
 		select {
 		case found := <-answer:
 			return found, nil
@@ -73,23 +71,24 @@ func (p *Prober) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, e
 	}
 }
 
-// Receive takes an inquiry or its reply. It runs on the Mux's reader.
-func (p *Prober) Receive(from wire.Key, n envelope.Message) wire.Refusal {
-	switch {
-	case n.Kind == envelope.Inquiry && !p.answers.Allow():
+// Inquiry takes another daemon's question. Like Reply, it runs on the Mux's reader.
+func (p *Prober) Inquiry(from wire.Key, n envelope.Inquiry) wire.Refusal {
+	if !p.answers.Allow() {
 		return wire.ErrRateLimited
-	case n.Kind == envelope.Inquiry:
-		go p.answerInquiry(from, n)
-	default:
-		if answer, ok := p.inquiries.LoadAndDelete(inquiryKey{from, n.Nonce}); ok {
-			answer.(chan Finding) <- n.Finding
-		}
 	}
+	go p.answerInquiry(from, n)
 	return ""
 }
 
+// Reply takes the answer to one of Inquire's questions.
+func (p *Prober) Reply(from wire.Key, n envelope.Reply) {
+	if answer, ok := p.inquiries.LoadAndDelete(inquiryKey{from, n.Nonce}); ok {
+		answer.(chan Finding) <- n.Finding
+	}
+}
+
 // answerInquiry describes this machine only to a member that has some business with it.
-func (p *Prober) answerInquiry(from wire.Key, n envelope.Message) {
+func (p *Prober) answerInquiry(from wire.Key, n envelope.Inquiry) {
 	v, found := p.cfg.View(), p.Inspect(n.Flow)
 	self, admitted := v.Member(v.Self)
 	asker, known := v.Member(from)
@@ -101,7 +100,7 @@ func (p *Prober) answerInquiry(from wire.Key, n envelope.Message) {
 	}
 	found.Obstacles = shorten(found.Obstacles, maxObstacles)
 	found.Suspected = shorten(found.Suspected, maxObstacles-len(found.Obstacles))
-	p.cfg.Mux.Send(from, packet.Handshakes, envelope.Message{Kind: envelope.Reply, Nonce: n.Nonce, Finding: found}.Encode())
+	p.cfg.Mux.Send(from, packet.Handshakes, envelope.Reply{Nonce: n.Nonce, Finding: found}.Encode())
 }
 
 func shorten(texts []string, most int) (short []string) {

@@ -8,6 +8,53 @@ import (
 	"qmesh/internal/core/policy"
 )
 
+// A Proof holds a gateway's answer to a question that it heard on its subnet.
+type Proof struct {
+	Answer [16]byte `cbor:"7,keyasint,omitzero"`
+}
+
+// A LeadQuery asks a gateway or its standby whether it leads. Only the partner sets the fields after Sent.
+type LeadQuery struct {
+	Nonce [16]byte      `cbor:"7,keyasint,omitzero"`
+	Sent  time.Duration `cbor:"11,keyasint,omitempty"`
+	// Position is that of the asker's log.
+	Position uint64 `cbor:"6,keyasint,omitempty"`
+	// WantsSite is for release 66a9f5b0, which otherwise leaves Handover.Site out.
+	WantsSite Flag  `cbor:"8,keyasint,omitempty"`
+	Wants     Wants `cbor:"21,keyasint,omitzero"`
+}
+
+// Wants is what one member of a pair asks the other to hand over.
+type Wants struct {
+	// Keys is set until it has had them.
+	Keys bool `cbor:"1,keyasint,omitempty"`
+	// After is the last Handover.Batch that has arrived.
+	After uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// A LeadReply echoes its query's Nonce and Sent. Only the partner is sent the fields after Claim.
+type LeadReply struct {
+	Nonce [16]byte      `cbor:"7,keyasint,omitzero"`
+	Sent  time.Duration `cbor:"11,keyasint,omitempty"`
+	Claim Claim         `cbor:"20,keyasint,omitzero"`
+	// Wall is the sender's clock in nanoseconds, and Ceiling that of its wg.Stamps.
+	Wall    int64  `cbor:"4,keyasint,omitempty"`
+	Ceiling uint64 `cbor:"6,keyasint,omitempty"`
+	// NeedsLead is set by a hub that other sites may reach only while it has the shared address.
+	NeedsLead Flag     `cbor:"8,keyasint,omitempty"`
+	Handover  Handover `cbor:"21,keyasint,omitzero"`
+}
+
+// A Flag is a boolean that travels as a number.
+type Flag uint8
+
+// Set is a Flag's value for true.
+const Set Flag = 1
+
+func (m Proof) Encode() []byte     { return encode(proof, m) }
+func (m LeadQuery) Encode() []byte { return encode(leadQuery, m) }
+func (m LeadReply) Encode() []byte { return encode(leadReply, m) }
+
 // A Claim is what a gateway or its standby says of itself.
 type Claim struct {
 	// Leads is true if it has the pair's shared addresses, and For is the age of that claim, which may be negative.
@@ -19,13 +66,6 @@ type Claim struct {
 	Used bool `cbor:"4,keyasint,omitempty"`
 }
 
-// NeedsLead is the Index of a lead reply from a hub that other sites may reach only while it has the shared address.
-// A reply to the partner also has the sender's wall clock as Stamp, and the ceiling of its wg.Stamps as Newest.
-const NeedsLead = 1
-
-// WantsSite is the Index of a lead query from a partner that can read Handover.Site. Its Newest is the position of that partner's log.
-const WantsSite = 1
-
 // Limits on one handover, which then fits an envelope whichever of these, or the keys, it holds.
 const (
 	MaxHandedNeighbours = 16
@@ -35,14 +75,12 @@ const (
 
 // A Handover passes only between the two members of a pair. It holds what one needs to take over from the other.
 type Handover struct {
-	// WantsKeys is set in a member's queries until it has had Keys.
-	WantsKeys bool `cbor:"1,keyasint,omitempty"`
 	// Keys are those that phones know the gateway by, encrypted to the partner.
 	Keys []byte `cbor:"2,keyasint,omitempty"`
 	// Ready is true if the sender could take the shared addresses. Port is where it would answer phones.
 	Ready bool   `cbor:"3,keyasint,omitempty"`
 	Port  uint16 `cbor:"4,keyasint,omitempty"`
-	// Batch numbers a reply's Phones and Notes. A query names the last batch that has arrived.
+	// Batch numbers Phones and Notes.
 	Batch  uint64           `cbor:"5,keyasint,omitempty"`
 	Phones []Phone          `cbor:"6,keyasint,omitempty"`
 	Notes  []policy.Opening `cbor:"7,keyasint,omitempty"`

@@ -25,7 +25,7 @@ func BenchmarkAnswering(b *testing.B) {
 	initiations := map[wire.Key][]byte{}
 	for _, name := range names {
 		_, message := wg.NewIdentity(chaintest.TunnelKey(1, name)).Initiate(target.Tunnel, 1, wg.NextStamp(wg.Stamp{}), true)
-		initiations[w.Org.Key(name)] = envelope.Message{Kind: envelope.Initiation, Packet: message, Stamp: 1, Epochs: []uint64{1}}.Encode()
+		initiations[w.Org.Key(name)] = envelope.Initiation{Handshake: envelope.Handshake{Packet: message, Stamp: 1, Epochs: []uint64{1}}}.Encode()
 	}
 	heap := func() float64 {
 		var stats runtime.MemStats

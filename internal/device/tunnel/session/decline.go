@@ -38,18 +38,18 @@ func (s *Session) Decline(refused []byte) {
 // decline tells a daemon that this one has lapsed, and so refuses a SYN, or with nil any session.
 func (t *Table) decline(to wire.Key, syn []byte) {
 	if t.cfg.View().Settled(t.cfg.Clock.Now()) && t.declines.Allow() {
-		t.cfg.Mux.Send(to, packet.Handshakes, envelope.Message{Kind: envelope.Declined, Packet: syn}.Encode())
+		t.cfg.Mux.Send(to, packet.Handshakes, envelope.Declined{SYN: syn}.Encode())
 	}
 }
 
 // readDeclined fails the connections that a peer has declined. It can fail none that go elsewhere.
-func (t *Table) readDeclined(l *received) {
-	p := t.peers.find(l.from)
+func (t *Table) readDeclined(from wire.Key, quoted []byte) {
+	p := t.peers.find(from)
 	if p == nil {
 		return
 	}
-	syns := [][]byte{l.Packet}
-	if len(l.Packet) == 0 {
+	syns := [][]byte{quoted}
+	if len(quoted) == 0 {
 		p.discard(func(c Staged) bool {
 			syns = append(syns, c.Packet)
 			return opensConnection(c.Packet)
@@ -62,7 +62,7 @@ func (t *Table) readDeclined(l *received) {
 			continue
 		}
 		pass.Recall(syn)
-		if verdict := pass.Check(syn, policy.Local); verdict.Refusal == "" && verdict.To != nil && verdict.To.Key == l.from {
+		if verdict := pass.Check(syn, policy.Local); verdict.Refusal == "" && verdict.To != nil && verdict.To.Key == from {
 			t.cfg.Reject(syn, policy.ErrLapsed)
 		}
 	}

@@ -27,7 +27,7 @@ type initiating struct {
 	// others are the same call to a phone under this gateway's other keys.
 	others map[*wg.Identity]*wg.Initiator
 	index  uint32
-	sent   envelope.Message
+	sent   envelope.Initiation
 	// secrets are those that it offers, which the view may have let go by the time the response comes.
 	secrets               []view.Secret
 	began, repeatAt, ends time.Duration
@@ -78,7 +78,7 @@ func (p *Peer) renew(now time.Duration) {
 func (p *Peer) invite(now time.Duration) {
 	if now >= p.nextInvite {
 		p.nextInvite = now + p.table.spacing()
-		p.post(envelope.Message{Kind: envelope.Check})
+		p.postCheck(0)
 	}
 }
 
@@ -105,8 +105,10 @@ func (p *Peer) initiate(now time.Duration, limit int32) {
 		t.unanswered.Add(1)
 	}
 	a.secrets, a.repeatAt, a.ends = t.cfg.View().Secrets, now+firstRepeat, now+patience
-	a.sent = envelope.Message{Kind: envelope.Initiation, Sent: now, Packet: message, Stamp: t.cfg.Clock.Now().Wall.UnixNano(), Epochs: epochs(a.secrets), Newest: newest(a.secrets)}
-	a.sent.Index = t.features()
+	a.sent.Handshake = p.dated(envelope.Handshake{
+		Packet: message, Stamp: t.cfg.Clock.Now().Wall.UnixNano(), Sent: now,
+		Epochs: epochs(a.secrets), NewestEpoch: newest(a.secrets), Features: t.features(),
+	})
 	p.post(a.sent)
 }
 
@@ -120,6 +122,7 @@ func (p *Peer) retransmit(now time.Duration) {
 	}
 	if quiet := now - max(a.began, p.used.get()); now-a.sent.Sent >= max(quiet/2, p.table.spacing(), crowded) {
 		a.sent.Sent, a.solicited = now, false
+		a.sent.Handshake = p.dated(a.sent.Handshake)
 		p.post(a.sent)
 	}
 }
@@ -144,21 +147,24 @@ func (p *Peer) stopInitiating() {
 	}
 }
 
-// consumeResponse takes a daemon's response or challenge to our initiation.
-func (p *Peer) consumeResponse(v *view.View, n envelope.Message, now time.Duration) {
+// consumeChallenge repeats our initiation with the nonce that a daemon asks for.
+func (p *Peer) consumeChallenge(n envelope.Challenge, now time.Duration) {
+	if a := p.initiating; a != nil && a.sent.Stamp == n.Stamp {
+		a.sent.Nonce = n.Nonce
+		p.retransmitOnRequest(now)
+	}
+}
+
+// consumeResponse takes a daemon's response to our initiation.
+func (p *Peer) consumeResponse(v *view.View, n envelope.Response, now time.Duration) {
 	a := p.initiating
 	if a == nil || a.sent.Stamp != n.Stamp {
 		return
 	}
-	if n.Kind == envelope.Challenge {
-		a.sent.Nonce = n.Nonce
-		p.retransmitOnRequest(now)
-		return
-	}
 	if keys, ok := a.Finish(n.Packet, presharedKey(shared(a.secrets, n.Epochs), v.Self, p.key)); ok {
 		p.table.rtt.add(now-n.Sent, now)
-		p.forgetLapse(n)
-		p.features.Store(n.Index)
+		p.forgetLapse(n.Handshake)
+		p.features.Store(n.Features)
 		p.finish(keys, n.Life, now)
 	}
 }
@@ -174,14 +180,14 @@ func (p *Peer) finish(keys *wg.Session, life uint64, now time.Duration) {
 }
 
 // consumeCheck starts a handshake if a daemon is sending on a session that we lack, or invites us to.
-func (t *Table) consumeCheck(m *roster.Member, n envelope.Message) {
+func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
 	room := t.unanswered.Load() < t.invitable()
 	if !room && t.peers.find(m.Key) == nil {
 		return
 	}
 	p := t.Peer(m)
 	p.act(func(now time.Duration) {
-		if t.peers.findByIndex(n.Index).peer == p && (p.usable(now) || p.awaited(now)) {
+		if t.peers.findByIndex(n.Session).peer == p && (p.usable(now) || p.awaited(now)) {
 			return
 		}
 		if s := p.Current(now); s != nil {

@@ -2,8 +2,6 @@ package session
 
 import (
 	"time"
-
-	"qmesh/internal/device/tunnel/envelope"
 )
 
 // Handshakes travel as the Mux's own messages, so they pass where a tunnel's data may not. When a session has
@@ -42,7 +40,7 @@ func (p *Peer) probe(now time.Duration) {
 		p.triesLeft--
 		p.probeAt.set(now + p.table.probeGap())
 		p.keepalive(now)
-		p.post(envelope.Message{Kind: envelope.Check})
+		p.postCheck(0)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/network/packet"
 )
@@ -17,28 +18,36 @@ type received struct {
 
 // post is for use inside act.
 func (p *Peer) post(n envelope.Message) {
-	t := p.table
-	if t.cfg.Refuses(p.key) == "" {
-		n.Life, n.Reopened = p.life, t.reopened(p.key)
+	if t := p.table; t.cfg.Refuses(p.key) == "" {
 		p.outbox = append(p.outbox, func() { t.cfg.Mux.Send(p.key, packet.Handshakes, n.Encode()) })
 	}
 }
 
+// postCheck names a session of p's that has been silent, or with 0 none.
+func (p *Peer) postCheck(session uint32) { p.post(envelope.Check{Session: session, Life: p.life}) }
+
+// dated brings what a handshake says of its sender up to date, for each copy that leaves.
+func (p *Peer) dated(h envelope.Handshake) envelope.Handshake {
+	h.Life, h.Reopened = p.life, p.table.reopened(p.key)
+	return h
+}
+
 // Receive queues a daemon's message about a session. It runs on the Mux's reader.
 func (t *Table) Receive(from wire.Key, n envelope.Message) wire.Refusal {
-	refusal := t.cfg.Refuses(from)
-	if refusal == policy.ErrLapsed && (n.Kind == envelope.Initiation || n.Kind == envelope.Check) {
-		t.decline(from, nil)
-	}
-	if refusal != "" {
-		return refusal
-	}
-	queue := t.replies
-	switch n.Kind {
+	queue, wantsSession := t.replies, false
+	switch n.(type) {
 	case envelope.Initiation:
-		queue = t.initiations
-	case envelope.Check, envelope.Declined:
+		queue, wantsSession = t.initiations, true
+	case envelope.Check:
+		queue, wantsSession = t.checks, true
+	case envelope.Declined:
 		queue = t.checks
+	}
+	if refusal := t.cfg.Refuses(from); refusal != "" {
+		if refusal == policy.ErrLapsed && wantsSession {
+			t.decline(from, nil)
+		}
+		return refusal
 	}
 	select {
 	case queue <- &received{from, n}:
@@ -50,26 +59,36 @@ func (t *Table) Receive(from wire.Key, n envelope.Message) wire.Refusal {
 
 // read takes a message from its queue.
 func (t *Table) read(l *received) {
-	n, v := l.Message, t.cfg.View()
+	v := t.cfg.View()
 	m, ok := v.Member(l.from)
 	if !ok || m.Phone() {
 		t.cfg.Dropped(wire.ErrMalformed, 1)
 		return
 	}
-	if n.Newest > newest(v.Secrets) && t.cfg.WantSecret != nil {
-		t.cfg.WantSecret(l.from)
-	}
-	switch n.Kind {
+	switch n := l.Message.(type) {
 	case envelope.Initiation:
+		t.wantSecret(v, l.from, n.NewestEpoch)
 		p := t.Peer(m)
 		p.act(func(now time.Duration) { p.consumeInitiation(v, n, now) })
-	case envelope.Check:
-		t.consumeCheck(m, n)
-	case envelope.Declined:
-		t.readDeclined(l)
-	default:
+	case envelope.Response:
+		t.wantSecret(v, l.from, n.NewestEpoch)
 		if p := t.peers.find(m.Key); p != nil {
 			p.act(func(now time.Duration) { p.consumeResponse(v, n, now) })
 		}
+	case envelope.Challenge:
+		if p := t.peers.find(m.Key); p != nil {
+			p.act(func(now time.Duration) { p.consumeChallenge(n, now) })
+		}
+	case envelope.Check:
+		t.consumeCheck(m, n)
+	case envelope.Declined:
+		t.readDeclined(l.from, n.SYN)
+	}
+}
+
+// wantSecret asks a peer for its newest group secret, if this device lacks that.
+func (t *Table) wantSecret(v *view.View, peer wire.Key, epoch uint64) {
+	if epoch > newest(v.Secrets) && t.cfg.WantSecret != nil {
+		t.cfg.WantSecret(peer)
 	}
 }

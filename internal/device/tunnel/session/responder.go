@@ -17,7 +17,7 @@ type answered struct {
 	at    time.Duration
 	// The rest is for daemons.
 	stamp int64
-	reply *envelope.Message
+	reply *envelope.Handshake
 	nonce [16]byte // of our challenge, or zero
 }
 
@@ -28,7 +28,7 @@ type crossed struct {
 }
 
 // consumeInitiation responds to a daemon's initiation.
-func (p *Peer) consumeInitiation(v *view.View, n envelope.Message, now time.Duration) {
+func (p *Peer) consumeInitiation(v *view.View, n envelope.Initiation, now time.Duration) {
 	// If both ends ask at once, the lower key's handshake wins.
 	if p.initiating != nil && v.Self.Compare(p.key) < 0 {
 		p.crossed = crossed{n.Stamp, p.initiating}
@@ -41,7 +41,7 @@ func (p *Peer) consumeInitiation(v *view.View, n envelope.Message, now time.Dura
 		return
 	case last.reply != nil && n.Stamp == last.stamp:
 		last.reply.Sent = n.Sent
-		p.post(*last.reply)
+		p.post(envelope.Response{Handshake: p.dated(*last.reply)})
 		return
 	}
 	r, ok := p.identity.Read(n.Packet)
@@ -55,17 +55,17 @@ func (p *Peer) consumeInitiation(v *view.View, n envelope.Message, now time.Dura
 		if last.nonce == [16]byte{} {
 			rand.Read(last.nonce[:])
 		}
-		p.post(envelope.Message{Kind: envelope.Challenge, Stamp: n.Stamp, Nonce: last.nonce})
+		p.post(envelope.Challenge{Stamp: n.Stamp, Nonce: last.nonce})
 		return
 	}
 	p.stopInitiating()
-	p.forgetLapse(n)
-	p.features.Store(n.Index)
+	p.forgetLapse(n.Handshake)
+	p.features.Store(n.Features)
 	secret := shared(v.Secrets, n.Epochs)
-	reply := envelope.Message{Kind: envelope.Response, Stamp: n.Stamp, Sent: n.Sent, Epochs: epochs(secret), Newest: newest(v.Secrets), Index: p.table.features()}
+	reply := envelope.Handshake{Stamp: n.Stamp, Sent: n.Sent, Epochs: epochs(secret), NewestEpoch: newest(v.Secrets), Features: p.table.features()}
 	reply.Packet = p.respond(r, presharedKey(secret, v.Self, p.key), n.Life, now)
 	last.stamp, last.reply = n.Stamp, &reply
-	p.post(reply)
+	p.post(envelope.Response{Handshake: p.dated(reply)})
 }
 
 // respond makes a session that awaits the peer's first packet, and returns the response.

@@ -36,7 +36,7 @@ func TestOnlyANewInitiationByTheMembersOwnKeyIsAnswered(t *testing.T) {
 			{"its next", a, second, 7, true},
 		} {
 			_, message := wg.NewIdentity(chaintest.TunnelKey(1, try.by.Member.Name)).Initiate(b.Member.Tunnel, 1, try.inner, false)
-			b.TakeEnvelope(a.Member.Key, envelope.Message{Kind: envelope.Initiation, Packet: message, Stamp: try.outer}.Encode())
+			b.TakeEnvelope(a.Member.Key, envelope.Initiation{Handshake: envelope.Handshake{Packet: message, Stamp: try.outer}}.Encode())
 			synctest.Wait()
 			now := b.Sessions().Unproven(a.Member.Key)
 			if (now != last) != try.answered {

@@ -3,7 +3,6 @@ package session
 import (
 	"time"
 
-	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/wg"
 )
 
@@ -89,5 +88,5 @@ func (p *Peer) answers() {
 func (p *Peer) sendCheck(s *Session, now time.Duration) {
 	p.nextCheck.set(now + max(checkAfter, p.table.spacing()))
 	p.doubted.Store(true)
-	p.post(envelope.Message{Kind: envelope.Check, Index: s.Remote})
+	p.postCheck(s.Remote)
 }

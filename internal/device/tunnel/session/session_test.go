@@ -17,11 +17,17 @@ import (
 	"qmesh/internal/device/tunnel/wg"
 )
 
+func decodeAs[M envelope.Message](body []byte) (M, bool) {
+	m, _ := envelope.Decode(body)
+	typed, ok := m.(M)
+	return typed, ok
+}
+
 // watchEpochs keeps the choice of secret in the last response.
 func watchEpochs(w *World) (uses func(epoch uint64) bool) {
 	var chosen atomic.Pointer[[]uint64]
 	w.SetLoss(func(_, _ *Node, body []byte) bool {
-		if n, err := envelope.Decode(body); err == nil && n.Kind == envelope.Response {
+		if n, ok := decodeAs[envelope.Response](body); ok {
 			chosen.Store(&n.Epochs)
 		}
 		return false

@@ -167,7 +167,7 @@ func (t *Table) reopened(peer wire.Key) time.Duration {
 }
 
 // forgetLapse drops what was held for p before its lapse ended, if n says that one has.
-func (p *Peer) forgetLapse(n envelope.Message) {
+func (p *Peer) forgetLapse(n envelope.Handshake) {
 	if n.Reopened > 0 {
 		ended := p.table.cfg.Clock.Now().Boot - n.Reopened
 		p.discard(func(c Staged) bool { return c.made < ended })

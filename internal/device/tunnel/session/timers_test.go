@@ -18,7 +18,7 @@ func countInitiations(w *World) *atomic.Int64 {
 	var count atomic.Int64
 	seen := map[string]bool{}
 	w.SetLoss(func(_, _ *Node, body []byte) bool {
-		if n, err := envelope.Decode(body); err == nil && n.Kind == envelope.Initiation && !seen[string(n.Packet)] {
+		if n, ok := decodeAs[envelope.Initiation](body); ok && !seen[string(n.Packet)] {
 			seen[string(n.Packet)] = true
 			count.Add(1)
 		}
@@ -186,7 +186,7 @@ func TestAFlowWithNoRepliesChecksACrowdedPeerOnlyInItsTurn(t *testing.T) {
 			a.PeersTurn.Store(int64(turn))
 			var checks atomic.Int64
 			w.SetLoss(func(_, _ *Node, body []byte) bool {
-				if n, err := envelope.Decode(body); err == nil && n.Kind == envelope.Check {
+				if _, ok := decodeAs[envelope.Check](body); ok {
 					checks.Add(1)
 				}
 				return false
@@ -235,7 +235,7 @@ func TestAnInvitationEndsTheWaitForATurn(t *testing.T) {
 			time.Sleep(250 * time.Millisecond)
 		}
 		w.SetLoss(nil)
-		a.TakeEnvelope(b.Member.Key, envelope.Message{Kind: envelope.Check}.Encode())
+		a.TakeEnvelope(b.Member.Key, envelope.Check{}.Encode())
 		if time.Sleep(time.Second); a.Stats().Handshakes != 1 {
 			t.Error("it did not repeat its initiation")
 		}

@@ -1,0 +1,24 @@
+package envelope
+
+import "time"
+
+// An EchoRequest travels among bulk data. Its Life is as in a Handshake.
+type EchoRequest struct {
+	Life uint64 `cbor:"10,keyasint,omitempty"`
+	Echo Echo   `cbor:"14,keyasint,omitzero"`
+}
+
+// An EchoReply repeats its request, and adds when that arrived.
+type EchoReply EchoRequest
+
+// An Echo has the fields of a shaper.Echo.
+type Echo struct {
+	Sent         time.Duration `cbor:"1,keyasint"`
+	SentBytes    uint64        `cbor:"2,keyasint"`
+	Arrived      time.Duration `cbor:"3,keyasint,omitempty"`
+	ArrivedBytes uint64        `cbor:"4,keyasint,omitempty"`
+	Route        uint32        `cbor:"5,keyasint,omitempty"`
+}
+
+func (m EchoRequest) Encode() []byte { return encode(echoRequest, m) }
+func (m EchoReply) Encode() []byte   { return encode(echoReply, m) }
