@@ -114,18 +114,3 @@ func TestEachSpoiledPageOfAnEarlierReleaseIsNamedOrHarmless(t *testing.T) {
 	_, content, saved := earlierRelease{true, page}.write(t, someBatches(rand.New(rand.NewPCG(3, 4)), 8)...)
 	spoilEachPage(t, content, saved)
 }
-
-func TestAFileThatIsOnlyLookedAtKeepsItsLayout(t *testing.T) {
-	for _, insist := range []bool{false, true} {
-		name, content, _ := earlierRelease{true, page}.write(t, Batch{"key": {1}})
-		db, err := Open(name, 0, func(uint64, error) {})
-		check(t, err)
-		db.KeepLayout(true)
-		db.Keep(Batch{"lease": {2}})
-		db.KeepLayout(!insist)
-		check(t, db.Close())
-		if after, _ := os.ReadFile(name); slices.Equal(after, content) == insist {
-			t.Errorf("converted is %t", !insist)
-		}
-	}
-}

@@ -54,7 +54,6 @@ type DB struct {
 	blank bool
 
 	restamp, disown, outrun atomic.Bool
-	keepLayout              atomic.Bool
 	damage, held            atomic.Pointer[error]
 	unread                  atomic.Pointer[readError] // the last read that failed, until it works
 	attempt                 attempt
@@ -176,9 +175,6 @@ func (db *DB) Hold(cause error) {
 	db.Sync()
 }
 
-// KeepLayout has commits leave an earlier release's file as it is, since that release could not open it again. What is written stays queued.
-func (db *DB) KeepLayout(keep bool) { db.keepLayout.Store(keep) }
-
 // Held reports whether a Hold is in force.
 func (db *DB) Held() bool { return db.held.Load() != nil }
 
@@ -226,9 +222,6 @@ func (db *DB) run() {
 
 // commit makes everything queued durable.
 func (db *DB) commit() (uint64, error) {
-	if db.journal.bolt != 0 && db.keepLayout.Load() && !db.disown.Load() && !db.outrun.Load() {
-		return 0, nil
-	}
 	db.attempt.begin(0)
 	defer db.attempt.end()
 	disown, outrun := db.disown.Swap(false), db.outrun.Swap(false)

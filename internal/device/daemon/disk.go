@@ -42,7 +42,6 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 		return err
 	}
 	d.closers = append(d.closers, d.db)
-	d.db.KeepLayout(d.cfg.command)                                 // until it has something to save
 	d.disk.lost = d.db.Blank() && !d.cfg.fresh                     // the mark is in the first commit, so no crash leaves a file with neither
 	store.RemoveLeftovers(filepath.Join(d.cfg.Dir, addressesFile)) // only the holder of the database writes it
 	if d.disk.file, err = os.Stat(name); err == nil {
@@ -169,7 +168,6 @@ func diskWarning(err error) string {
 func (d *Daemon) flush(ctx context.Context) error {
 	d.mu.Lock()
 	want, disk := d.disk.written, d.disk
-	d.db.KeepLayout(false)
 	if disk.syncAt != replica.Never || d.cfg.command {
 		d.startSync()
 	}

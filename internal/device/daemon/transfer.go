@@ -49,9 +49,6 @@ func (d *Daemon) export(what api.What) ([]byte, error) {
 	if key, ok := what.Removed(); ok {
 		return d.exportSince(key)
 	}
-	if what == api.Everything { // its request for a lease must be known when the answer comes
-		d.db.KeepLayout(false)
-	}
 	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
 }
 

@@ -83,7 +83,7 @@ func TestTheLargestOrderCrossesAFullUplinkInOneTry(t *testing.T) {
 	})
 }
 
-// Release 58bc3ff asks for no pieces.
+// Every request for the missing pieces is lost.
 func TestTriesAddUpAtAHopThatAsksForNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, order, copies := anOrder(t, 2500)

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -63,24 +65,6 @@ type Regular struct {
 	Origin      packet.ID
 }
 
-// A pass lets packets into RemovalQueue. It is a Regular's Ticket or, since release 58bc3ff sends none, the start
-// of its key. Anyone can forge that, so the two have a budget each. The zero value is the pass of all other senders.
-type pass struct {
-	by    passKind
-	value uint32
-}
-
-type passKind uint8
-
-const (
-	byTicket passKind = iota + 1
-	byKey
-)
-
-func (r Regular) passes() []pass {
-	return []pass{{byTicket, uint32(r.Ticket)}, {byKey, binary.BigEndian.Uint32(r.Key[:])}}
-}
-
 // A Sorter divides one port's packets among queues, so that none waits behind another kind. It writes the
 // rule as a BPF program, which Linux runs in the kernel. Elsewhere the port's one reader runs it.
 type Sorter struct {
@@ -92,9 +76,10 @@ type Sorter struct {
 	spilling atomic.Bool
 
 	mu sync.Mutex
-	// budgets has an entry for each pass. Until there is a flood, only the zero pass has one.
-	budgets map[pass]*budget
-	floods  floods
+	// regulars has a budget for each Regular's Ticket, but only during a flood. All other senders share others.
+	regulars map[packet.Ticket]*budget
+	others   *budget
+	floods   floods
 	// reviewing is set while review is due to run. installed is the program meanwhile.
 	reviewing bool
 	installed program
@@ -119,7 +104,7 @@ func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
 }
 
 func newSorter(conn *udp.Conn, offset uint32) *Sorter {
-	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, budgets: map[pass]*budget{{}: newBudget()}}
+	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, others: newBudget()}
 	s.install()
 	return s
 }
@@ -149,12 +134,12 @@ func (s *Sorter) install() {
 
 // Admit is for the reader of RemovalQueue. It charges a run of packets to their sender, and reports whether to take them.
 func (s *Sorter) Admit(data []byte, segment int, r Receiver) bool {
-	claim := Regular{Key: packet.Parse(data[:segment], make([]packet.Header, 0, packet.MaxRelays)).From, Ticket: packet.TicketOf(data[:segment])}
+	ticket := packet.TicketOf(data[:segment])
 	now, cost := time.Now(), max(len(data)/max(segment, 1), len(data)/packet.SafeSize)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
-		b := s.budgetOf(claim)
+		b := cmp.Or(s.regulars[ticket], s.others)
 		if b.shut() || b.AllowN(now, cost) {
 			return !b.shut()
 		}
@@ -173,28 +158,18 @@ func (s *Sorter) shutOut(r Receiver, decide func(until time.Time)) {
 	s.install()
 }
 
-func (s *Sorter) budgetOf(claim Regular) *budget {
-	for _, p := range claim.passes() {
-		if b := s.budgets[p]; b != nil {
-			return b
-		}
-	}
-	return s.budgets[pass{}]
+func (s *Sorter) budgets() []*budget {
+	return slices.AppendSeq([]*budget{s.others}, maps.Values(s.regulars))
 }
 
 func (s *Sorter) flooded() bool {
-	for _, b := range s.budgets {
-		if b.shut() {
-			return true
-		}
-	}
-	return s.floods.any()
+	return slices.ContainsFunc(s.budgets(), (*budget).shut) || s.floods.any()
 }
 
-// list gives passes to just these regulars.
+// list gives budgets to just these regulars.
 func (s *Sorter) list(regulars []Regular) {
-	old := s.budgets
-	s.budgets, s.floods.regulars = map[pass]*budget{{}: old[pass{}]}, nil
+	old := s.regulars
+	s.regulars, s.floods.regulars = map[packet.Ticket]*budget{}, nil
 	for _, r := range regulars[:min(len(regulars), maxRegulars)] {
 		if r.Addr.IsValid() {
 			s.floods.regulars = append(s.floods.regulars, senderOf(r.Addr, nil))
@@ -202,11 +177,7 @@ func (s *Sorter) list(regulars []Regular) {
 		if r.Relay.IsValid() {
 			s.floods.regulars = append(s.floods.regulars, senderOf(r.Relay, binary.BigEndian.AppendUint64([]byte{packet.Forwarded}, uint64(r.Origin))))
 		}
-		for _, p := range r.passes() {
-			if s.budgets[p] = old[p]; old[p] == nil {
-				s.budgets[p] = newBudget()
-			}
-		}
+		s.regulars[r.Ticket] = cmp.Or(old[r.Ticket], newBudget())
 	}
 }
 
@@ -217,7 +188,7 @@ func (s *Sorter) review(r Receiver) {
 	defer s.mu.Unlock()
 	s.list(regulars)
 	s.floods.expire(time.Now())
-	for _, b := range s.budgets {
+	for _, b := range s.budgets() {
 		if time.Now().After(b.shutUntil) {
 			b.shutUntil = time.Time{}
 		}
@@ -231,17 +202,12 @@ func (s *Sorter) review(r Receiver) {
 }
 
 func (s *Sorter) program() []bpf.Instruction {
-	rules := admission{others: !s.budgets[pass{}].shut()}
-	for p, b := range s.budgets {
-		switch {
-		case p.by == byTicket && b.shut():
-			rules.shutTickets = append(rules.shutTickets, p.value)
-		case p.by == byTicket:
-			rules.tickets = append(rules.tickets, p.value)
-		case p.by == byKey && b.shut():
-			rules.shutKeys = append(rules.shutKeys, p.value)
-		case p.by == byKey:
-			rules.keys = append(rules.keys, p.value)
+	rules := admission{others: !s.others.shut()}
+	for ticket, b := range s.regulars {
+		if b.shut() {
+			rules.shutTickets = append(rules.shutTickets, uint32(ticket))
+		} else {
+			rules.tickets = append(rules.tickets, uint32(ticket))
 		}
 	}
 	return slices.Concat(s.floods.program(s.offset), sortProgram(s.offset, rules))

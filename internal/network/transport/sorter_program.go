@@ -8,10 +8,10 @@ import (
 	"qmesh/internal/network/packet"
 )
 
-// An admission says whose removals join RemovalQueue. Tickets count before keys, and others covers the rest.
+// An admission says whose removals join RemovalQueue. others covers those with neither kind of ticket.
 type admission struct {
-	tickets, shutTickets, keys, shutKeys []uint32
-	others                               bool
+	tickets, shutTickets []uint32
+	others               bool
 }
 
 type program = []bpf.Instruction
@@ -48,8 +48,7 @@ func sortProgram(offset uint32, a admission) program {
 		load(packet.MarkOffset, 1), when(bpf.JumpEqual, packet.Mark+uint32(packet.LeaseLane), to(int(packet.LeaseLane))),
 		when(bpf.JumpNotEqual, packet.Mark, to(int(packet.SetupLane))),
 		program{bpf.LoadExtension{Num: bpf.ExtLen}, bpf.ALUOpX{Op: bpf.ALUOpSub}}, when(bpf.JumpLessOrEqual, packet.LongestCheck, checks),
-		load(packet.TicketOffset, 2), byTicket,
-		load(1, 4), ifAmong(a.keys, to(RemovalQueue)), ifAmong(a.shutKeys, checks), others,
+		load(packet.TicketOffset, 2), byTicket, others,
 	)
 	return slices.Concat(p, load(0, 1),
 		when(bpf.JumpLessOrEqual, tunnelData, to(int(packet.DataLane))),

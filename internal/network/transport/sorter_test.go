@@ -155,7 +155,6 @@ func flood(s *Sorter, data []byte, r Receiver) (taken int) {
 func TestAFloodOfFalseOrdersLeavesTheQueueToTheRegulars(t *testing.T) {
 	regulars := regularsOf(maxRegulars)
 	hub, thief, stranger := regulars[0], regulars[1], Regular{Key: wire.Key{1}, Ticket: 1}
-	released := Regular{Key: regulars[2].Key, Ticket: 2} // 58bc3ff draws those bytes at random
 	for name, flooder := range map[string]Regular{"stranger": stranger, "regular": thief, "forger of the hub's key": {Key: hub.Key, Ticket: 3}} {
 		t.Run(name, func(t *testing.T) {
 			eachSorter(t, regulars, func(t *testing.T, s *Sorter, send, expect func(...[]byte)) {
@@ -165,7 +164,7 @@ func TestAFloodOfFalseOrdersLeavesTheQueueToTheRegulars(t *testing.T) {
 				}
 				send(junk) // which holds up the reader that gets it
 				large := append(sealedBy(hub, packet.OrderLane, 500, wanted), bytes.Repeat([]byte{wanted}, 2000)...)
-				expect(large, sealedBy(released, packet.OrderLane, 500, wanted))
+				expect(large, sealedBy(regulars[2], packet.OrderLane, 500, wanted))
 				expect(packet.Split(large, packet.SafeSize, packet.RemovalSerial(7, hub.Ticket))...)
 			})
 		})
