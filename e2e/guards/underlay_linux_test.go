@@ -54,6 +54,31 @@ func TestALinkThatTheTunnelCarriesIsNoLAN(t *testing.T) {
 	}
 }
 
+// Each bridge also has a wire, so it is a LAN. Only the VXLAN joins the two.
+func TestATunnelTakesNoPathThroughABridgedVXLANThatItCarries(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft", "ping")
+	m := ns.NewMesh(t, 1)
+	a, b := rig.NewNATSite(t, m, "").Join("a"), rig.NewNATSite(t, m, "").Join("b")
+	var looped []func() int
+	for i, ends := range [][2]*ns.Device{{a, b}, {b, a}} {
+		d := ends[0]
+		if _, err := d.Try("ip", "link", "add", "vx0", "type", "vxlan", "id", "7", "local", d.Addr, "remote", ends[1].Addr, "dstport", "4789"); err != nil {
+			t.Skip("needs vxlan")
+		}
+		looped = append(looped, rig.Counter(d.Host, "prerouting", `iifname "br0" udp dport { 41819, 41820 } ip saddr != 172.30.0.`+fmt.Sprint(i+1)))
+		d.Shell(fmt.Sprintf(`ip link add br0 type bridge; ip link set vx0 master br0 up
+			ip link add p0 type veth peer name p1; ip link set p0 up; ip link set p1 up
+			ip link add link p0 name wire type macvlan mode passthru; ip link set wire master br0 up
+			ip link set br0 up; ip addr add 172.30.0.%d/24 brd + dev br0`, i+1))
+	}
+	inside := rig.StartPing(t, a.Host, "172.30.0.2")
+	time.Sleep(10 * time.Second)
+	if inside.Advances(t); looped[0]()+looped[1]() > 0 {
+		t.Errorf("%d and %d of the daemons' packets came through their own tunnel", looped[0](), looped[1]())
+	}
+}
+
 func TestACallKeepsItsMarksOnANarrowPath(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")

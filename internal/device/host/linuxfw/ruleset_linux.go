@@ -126,7 +126,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(
 			r.whileUnsure(jump(stayChain), jump(unsureChain)), r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
 		hooked("lend", nftables.ChainHookForward, r.at(late+6), r.lend()...),
-		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.release(), []phrase{
+		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.noLoops(), r.release(), []phrase{
 			rule(hasMark(strangerMark), from.host(r.Address), jump("posing")), jump(leaveChain), jump("stray"),
 		})...),
 	)
@@ -137,6 +137,15 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		chains = append(chains, r.probeChains()...)
 	}
 	return chains
+}
+
+// noLoops keeps the tunnel's own packets out of it. They keep their mark inside the wrapping of a
+// VXLAN or the like, whatever bridges lie between, so no path over a link that the tunnel carries is ever proved.
+func (r ruleset) noLoops() []phrase {
+	if !r.watched() {
+		return nil
+	}
+	return []phrase{rule(to.link(r.tunnel), fromDaemon, drop)}
 }
 
 // whileUnsure returns rules that apply only while the device does not know the mesh's ranges.
