@@ -149,7 +149,7 @@ func (h *host) take() (got [][]byte) {
 
 func (*host) ListenTCP(netip.AddrPort) (net.Listener, error) { return nil, net.ErrClosed }
 
-func (*host) DialTCP(context.Context, netip.AddrPort) (net.Conn, error) { return nil, net.ErrClosed }
+func (*host) DialTCP(context.Context, directory.Target) (net.Conn, error) { return nil, net.ErrClosed }
 
 func (h *host) ListenUDP(netip.AddrPort) (transport.Socket, error) {
 	s := socket{h, make(chan datagram, 1000)}

@@ -25,6 +25,8 @@ const (
 	FirstRequest = 0x17
 	// FirstTally is followed by how many bytes have been read from the connection that it travels on.
 	FirstTally = 0x18
+	// These are followed by the token of a second connection through a proxy.
+	FirstOffer, FirstJoin, FirstLeave = 0x19, 0x1a, 0x1b
 
 	// LinkBits are those of which QUIC sets one.
 	LinkBits = 0xc0
@@ -52,7 +54,7 @@ const (
 	Probes Channel = iota
 	Lookups
 	Records
-	// Unmarked carries a request for packets with no DSCP. Releases up to 724c1cf4 ignore it.
+	// Unmarked carries a request for packets with no DSCP.
 	Unmarked
 )
 
@@ -68,7 +70,7 @@ const (
 	Handshakes
 	// Echoes carries the probes that time a tunnel's data. They take its route, and have no say in it.
 	Echoes
-	// Notices carries the parts of a long order to a gateway that it removes. Releases up to 724c1cf4 drop them.
+	// Notices carries the parts of a long order to a gateway that it removes.
 	Notices
 
 	// Channels is one more than the last.

@@ -58,10 +58,8 @@ type Send struct {
 
 // A Dial asks for a TLS connection to a key, which is to end in Connected or Disconnected.
 type Dial struct {
-	Key  wire.Key
-	Addr netip.AddrPort
-	// Name is the server name to send, if any.
-	Name string
+	Key wire.Key
+	directory.Target
 	// Within is how long the far machine has to take the connection. One that does before Soonest is some nearer machine.
 	Within, Soonest time.Duration
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/timing"
 )
@@ -75,12 +76,13 @@ func (n *Node) dialWithin(p *peer, first *packet.Packet, within time.Duration) (
 	if !n.mayDial(p) {
 		return connected
 	}
-	for _, place := range n.places(p.key, true) {
+	places := n.places(p.key, true)
+	for _, place := range places {
 		d := n.findDial(Hop{Addr: place.Addr})
 		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
 			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
 			n.dials = append(n.dials, d)
-			n.out.Dials = append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name, Within: within, Soonest: n.self.quickest / 2})
+			n.out.Dials = append(n.out.Dials, Dial{Key: p.key, Target: directory.TargetAt(places, place.Addr), Within: within, Soonest: n.self.quickest / 2})
 		}
 		if d != nil && d.key == p.key && first != nil {
 			d.first = new(*first)

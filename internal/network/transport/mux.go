@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
@@ -70,6 +71,7 @@ type Mux struct {
 func Open(config Config) (*Mux, error) {
 	config.Clock = cmp.Or[clock.Clock](config.Clock, clock.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Side = cmp.Or(config.Side, &side.Services{Logger: config.Logger})
 	if config.Network == nil {
 		system := newSystem(len(config.Advertise) > 0, config.Logger)
 		config.Network, system.noDSCP = system, config.NoDSCP

@@ -63,11 +63,11 @@ type slowHost struct {
 
 var errNoTCP = errors.New("no TCP here")
 
-func (h *slowHost) ListenUDP(netip.AddrPort) (transport.Socket, error)      { return slowSocket{h}, nil }
-func (*slowHost) ListenTCP(netip.AddrPort) (net.Listener, error)            { return nil, errNoTCP }
-func (*slowHost) DialTCP(context.Context, netip.AddrPort) (net.Conn, error) { return nil, errNoTCP }
-func (*slowHost) Resolve(context.Context, string) ([]netip.Addr, error)     { return nil, nil }
-func (h *slowHost) Source(netip.AddrPort) netip.Addr                        { return h.addr.Addr() }
+func (h *slowHost) ListenUDP(netip.AddrPort) (transport.Socket, error)        { return slowSocket{h}, nil }
+func (*slowHost) ListenTCP(netip.AddrPort) (net.Listener, error)              { return nil, errNoTCP }
+func (*slowHost) DialTCP(context.Context, directory.Target) (net.Conn, error) { return nil, errNoTCP }
+func (*slowHost) Resolve(context.Context, string) ([]netip.Addr, error)       { return nil, nil }
+func (h *slowHost) Source(netip.AddrPort) netip.Addr                          { return h.addr.Addr() }
 
 type slowSocket struct{ h *slowHost }
 

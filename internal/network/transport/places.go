@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"qmesh/internal/network/route"
 )
 
 const maxAccepted = 2048
@@ -16,7 +14,7 @@ const maxAccepted = 2048
 type place struct {
 	conn   io.Closer
 	source netip.Prefix
-	hop    atomic.Pointer[route.Hop]
+	stream atomic.Pointer[stream]
 }
 
 // places holds them, oldest first.

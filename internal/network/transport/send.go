@@ -98,6 +98,9 @@ func (m *Mux) emit(sends []route.Send) {
 		*buf = s.Packet.Append(*buf, pair)
 		data := (*buf)[start:]
 		m.counts.of(&s.Packet, s.Relayed).sent(1, len(data))
+		if s.Packet.IsOrder() {
+			m.counts.orders.Add(1)
+		}
 		if whole := s.Hop.Stream == 0 && len(data) <= s.Limit; whole && m.mayContact(s.Hop.Addr) {
 			datagrams = append(datagrams, udp.Datagram{Data: data, To: s.Hop.Addr})
 			continue
@@ -134,7 +137,7 @@ func (m *Mux) sendMarked(data []byte, to netip.AddrPort, tos packet.TOS) {
 
 type counters struct {
 	control, tunnel, relayed traffic
-	split                    atomic.Uint64
+	split, orders            atomic.Uint64
 
 	mu    sync.Mutex
 	drops map[wire.Refusal]uint64
@@ -179,6 +182,7 @@ func (t *traffic) read() Traffic {
 func (m *Mux) Stats() Stats {
 	c := &m.counts
 	s := Stats{Stats: ask(m, (*route.Node).Stats), Control: c.control.read(), Tunnel: c.tunnel.read(), Relayed: c.relayed.read(), Split: c.split.Load()}
+	s.Orders = c.orders.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for reason, count := range c.drops {

@@ -8,9 +8,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 	"qmesh/internal/network/timing"
 )
 
@@ -30,12 +32,31 @@ const (
 // The listener proves its key in the handshake, and the dialler by answering a challenge.
 type stream struct {
 	conn *tls.Conn
-	// ready has a token while lanes may hold frames.
+	hop  route.Hop
+	// ctx lasts until end is called, or the connection fails.
+	ctx context.Context
+	end context.CancelFunc
+
+	// bulk is set while it has a bulk connection, and owner if it is one. Only its reader calls onToken, which may be nil.
+	bulk, owner atomic.Pointer[stream]
+	onToken     func(kind byte, t token)
+
+	// ready is signalled while there may be frames to write.
 	ready  chan struct{}
 	mu     sync.Mutex
 	lanes  [packet.Lanes]fairQueue[frames]
 	pace   pace
 	window window
+	// said holds the frames with tokens that are yet to be written, by kind.
+	said  [3][]byte
+	wrote time.Time
+}
+
+// ownFrameSize is that of the frames which the two ends read themselves: tallies and tokens.
+const ownFrameSize = 1 + 16
+
+func isOwnFrame(data []byte) bool {
+	return len(data) == ownFrameSize && data[0] >= packet.FirstTally && data[0] <= packet.FirstLeave
 }
 
 // frames are a few packets, each after its length.
@@ -90,7 +111,8 @@ func (s *stream) next(b []byte) []byte {
 	defer s.mu.Unlock()
 	now := time.Now()
 	limit, open := s.pace.limit(now), s.window.isOpen(now)
-	b = s.window.appendTally(b, now)
+	b = s.window.appendTally(append(b, slices.Concat(s.said[:]...)...), now)
+	s.said, s.wrote = [3][]byte{}, now
 	for i := range s.lanes {
 		for len(b) < limit && (open || packet.Lane(i) != packet.DataLane) {
 			f, ok := s.lanes[i].pop()
@@ -104,15 +126,15 @@ func (s *stream) next(b []byte) []byte {
 		}
 	}
 	s.pace.bytes += len(b)
-	s.window.written += uint64(len(b))
+	s.window.noteWritten(now, len(b))
 	return b
 }
 
-func (s *stream) write(ctx context.Context) {
+func (s *stream) write() {
 	defer s.conn.NetConn().Close()
 	for {
 		select {
-		case <-ctx.Done():
+		case <-s.ctx.Done():
 			return
 		case <-s.ready:
 		}
@@ -155,22 +177,19 @@ func (s *stream) read(deliver func(data []byte, segment int)) {
 	}
 }
 
-// take is deliverFrames, but for the tallies. One ends its run, unless that is of packets of its size.
+// take is deliverFrames, but for the stream's own. One ends its run, unless that is of packets of its size.
 func (s *stream) take(data []byte, deliver func(data []byte, segment int)) (rest []byte, ok bool) {
 	rest, ok = deliverFrames(data, func(run []byte, segment int) {
-		if segment != tallySize && len(run)%segment != tallySize {
+		if segment != ownFrameSize && len(run)%segment != ownFrameSize {
 			deliver(run, segment)
 			return
 		}
 		for one := range slices.Chunk(run, segment) {
-			if !isTally(one) {
+			if isOwnFrame(one) {
+				s.takeOwn(one[0], one[1:])
+			} else {
 				deliver(one, len(one))
-				continue
 			}
-			s.mu.Lock()
-			s.window.takeTally(time.Now(), one)
-			s.mu.Unlock()
-			signal(s.ready)
 		}
 	})
 	s.mu.Lock()
@@ -180,6 +199,31 @@ func (s *stream) take(data []byte, deliver func(data []byte, segment int)) (rest
 		signal(s.ready)
 	}
 	return rest, ok
+}
+
+// openWindow sends the first tally.
+func (s *stream) openWindow() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.window.inUse, s.window.owed = true, true
+}
+
+func (s *stream) takeOwn(kind byte, body []byte) {
+	if kind == packet.FirstTally {
+		s.takeTally(body)
+	} else if s.onToken != nil {
+		s.onToken(kind, token(body))
+	}
+}
+
+// takeTally ends a bulk connection that is clogged, so that the proxy drops what it holds, and another is dialled.
+func (s *stream) takeTally(tally []byte) {
+	s.mu.Lock()
+	clogged := s.window.takeTally(time.Now(), tally)
+	s.mu.Unlock()
+	if signal(s.ready); clogged && s.owner.Load() != nil {
+		s.end()
+	}
 }
 
 // deliverFrames closes up the whole frames in data to make runs, and returns what is left.

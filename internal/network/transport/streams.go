@@ -19,6 +19,8 @@ import (
 
 type streams struct {
 	open concurrent[uint64, *stream]
+	// offered holds the accepted ones that await a bulk connection.
+	offered concurrent[token, *stream]
 	// cancels ends each connection, and each dial.
 	cancels    concurrent[route.Hop, *context.CancelFunc]
 	serial     atomic.Uint64
@@ -28,7 +30,7 @@ type streams struct {
 
 func (all *streams) send(to route.Hop, packets ...[]byte) {
 	if s := all.open.get(to.Stream); s != nil {
-		s.send(packets)
+		s.route(packets)
 	}
 }
 
@@ -48,8 +50,7 @@ func (all *streams) close(hop route.Hop) {
 	}
 }
 
-// listenTCP listens on the UDP port's number if it can, and must on any port that
-// is advertised for TCP. UDP is never blocked on loopback.
+// listenTCP listens on the UDP port's number, and on any port that is advertised for TCP. UDP is never blocked on loopback.
 func (m *Mux) listenTCP() (err error) {
 	if m.loopback() {
 		return nil
@@ -58,25 +59,23 @@ func (m *Mux) listenTCP() (err error) {
 		return err
 	}
 	m.tls.GetConfigForClient = m.awaitTurn
-	required := map[uint16]bool{m.socket.Port(): false}
+	ports := []uint16{m.socket.Port()}
 	for _, s := range m.config.Advertise {
-		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
-			required[e.Port] = true
+		if e, _ := directory.ParseEndpoint(s); e.TCPOnly && !m.config.SharesTCP {
+			ports = directory.AppendNew(ports, e.Port)
 		}
 	}
-	for port, needed := range required {
-		l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
-		switch {
-		case err == nil:
-			context.AfterFunc(m.ctx, func() { l.Close() })
-			m.workers.Go(func() { m.accept(l) })
-		case needed:
-			return fmt.Errorf("listening on the advertised TCP port: %w", err)
-		default:
-			m.config.Logger.Warn("cannot relay over TCP", "error", err)
-		}
+	for _, port := range ports {
+		err = errors.Join(err, m.config.Side.Start(m.ctx, &m.workers, fmt.Sprint("listening on TCP port ", port), func() error {
+			l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
+			if err == nil {
+				context.AfterFunc(m.ctx, func() { l.Close() })
+				m.workers.Go(func() { m.accept(l) })
+			}
+			return err
+		}))
 	}
-	return nil
+	return err
 }
 
 var errAbandoned = errors.New("the dial was given up before its turn came")
@@ -131,15 +130,18 @@ func (m *Mux) accept(l net.Listener) {
 		}
 		m.workers.Go(func() {
 			defer m.streams.accepted.free(p)
-			m.serve(tls.Server(&corked{Conn: conn}, m.tls), remote, func(hop route.Hop) { p.hop.Store(&hop) })
+			m.serve(m.ctx, tls.Server(&corked{Conn: conn}, m.tls), remote, func(s *stream) {
+				p.stream.Store(s)
+				m.streams.answerTokens(s)
+			})
 		})
 	}
 }
 
 // isMembers reports whether a member has claimed a connection.
 func (m *Mux) isMembers(p *place) bool {
-	hop := p.hop.Load()
-	return hop != nil && member(m.config.View(), m.table.byHop.get(*hop)) != nil
+	s := p.stream.Load()
+	return s != nil && member(m.config.View(), m.table.byHop.get(s.origin())) != nil
 }
 
 func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
@@ -148,7 +150,13 @@ func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
 	end()
 	switch {
 	case err == nil:
-		m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
+		m.serve(m.ctx, conn, d.Addr, func(s *stream) {
+			if isProxied(conn.NetConn().(*corked).Conn) {
+				s.openWindow()
+				m.keepBulk(s, d)
+			}
+			m.step(func(now time.Duration) { m.node.Connected(now, d.Key, s.hop) })
+		})
 	case !abandoned:
 		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
 		m.step(func(now time.Duration) { m.node.Disconnected(now, route.Hop{Addr: d.Addr}) })
@@ -159,7 +167,7 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	ctx, cancel := context.WithTimeout(dialling, d.Within)
 	defer cancel()
 	began := time.Now()
-	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
+	raw, err := m.config.Network.DialTCP(ctx, d.Target)
 	if err != nil {
 		return nil, err
 	}
@@ -189,24 +197,25 @@ func (m *Mux) noteAccepted(peer wire.Key, mayBePeer bool) {
 	}
 }
 
-// serve runs a connection to its end.
-func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
-	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1), window: newWindow(isProxied(conn.NetConn().(*corked).Conn))}
+// serve runs a connection to its end. It calls opened before it reads anything.
+func (m *Mux) serve(ctx context.Context, conn *tls.Conn, remote netip.AddrPort, opened func(*stream)) {
+	hop := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}
+	s := &stream{conn: conn, hop: hop, ready: make(chan struct{}, 1), window: newWindow()}
+	s.ctx, s.end = m.streams.start(ctx, hop)
 	m.streams.open.Store(hop.Stream, s)
-	ctx, cancel := m.streams.start(m.ctx, hop)
 	// TLS's own Close would wait to say goodbye on a connection that may have stalled.
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	context.AfterFunc(s.ctx, func() { conn.NetConn().Close() })
 	unclaimed := time.AfterFunc(timing.Claim, func() {
-		if m.table.byHop.get(hop) == nil {
-			cancel()
+		if m.table.byHop.get(s.origin()) == nil {
+			s.end()
 		}
 	})
-	m.workers.Go(func() { s.write(ctx) })
-	opened(hop)
+	m.workers.Go(s.write)
+	opened(s)
 
-	s.read(func(data []byte, segment int) { m.receive(data, segment, 0, hop, nil) })
+	s.read(func(data []byte, segment int) { m.receive(data, segment, 0, s.origin(), nil) })
 
-	cancel()
+	s.end()
 	unclaimed.Stop()
 	m.streams.open.Delete(hop.Stream)
 	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })

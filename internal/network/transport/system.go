@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/time/rate"
 
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/udp"
@@ -45,10 +46,11 @@ func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {
 	return listener.Listen(context.Background(), "tcp", net.TCPAddrFromAddrPort(addr).String())
 }
 
-func (n *system) DialTCP(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
-	conn, err := n.proxy.dial(ctx, addr, n.host.dials.dial)
-	if translated, ok := n.nat64.detour(addr, err); ok {
-		return n.proxy.dial(ctx, translated, n.host.dials.dial)
+func (n *system) DialTCP(ctx context.Context, to directory.Target) (net.Conn, error) {
+	conn, err := n.proxy.dial(ctx, to, n.host.dials.dial)
+	if translated, ok := n.nat64.detour(to.Addr, err); ok {
+		to.Addr = translated
+		return n.proxy.dial(ctx, to, n.host.dials.dial)
 	}
 	return conn, err
 }

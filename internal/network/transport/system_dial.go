@@ -54,10 +54,8 @@ type dialledConn struct {
 	proxied bool
 }
 
-func isProxied(conn net.Conn) bool {
-	c, dialled := conn.(*dialledConn)
-	return dialled && c.proxied
-}
+// Proxied reports whether it leads through a proxy.
+func (c *dialledConn) Proxied() bool { return c.proxied }
 
 func (c *dialledConn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)
@@ -145,9 +143,9 @@ func dialHost(ctx context.Context, port int, address string) (net.Conn, error) {
 func dialAny(ctx context.Context, addresses []string, dial dialFunc) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	headStart := addressHeadStart
+	alone := addressHeadStart
 	if deadline, ok := ctx.Deadline(); ok {
-		headStart = min(headStart, time.Until(deadline)/time.Duration(2*len(addresses)))
+		alone = min(alone, time.Until(deadline)/time.Duration(2*len(addresses)))
 	}
 	conns, errs := make([]net.Conn, len(addresses)), make([]error, len(addresses))
 	var dialling sync.WaitGroup
@@ -158,7 +156,7 @@ func dialAny(ctx context.Context, addresses []string, dial dialFunc) (net.Conn, 
 				cancel()
 			}
 		})
-		if i < len(addresses)-1 && wait.For(ctx, headStart) != nil {
+		if i < len(addresses)-1 && wait.For(ctx, alone) != nil {
 			break
 		}
 	}

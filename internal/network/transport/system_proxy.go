@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/timing"
 )
 
@@ -52,7 +53,7 @@ type webProxy struct {
 	isLocal func(netip.Addr) bool
 
 	mu sync.Mutex
-	// names holds a name that still leads to each address, since a proxy's rules go by name.
+	// names holds the first name that still leads to each address. A second that leads there may have met a block page.
 	names   map[netip.Addr]string
 	standIn map[string]netip.Addr
 	last    netip.Addr
@@ -113,30 +114,28 @@ func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) 
 	return addrs, nil
 }
 
-func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc) (net.Conn, error) {
+func (p *webProxy) dial(ctx context.Context, to directory.Target, dial dialFunc) (net.Conn, error) {
 	if p.choose == nil {
-		return dial(ctx, addr.String())
+		return dial(ctx, to.Addr.String())
 	}
-	p.mu.Lock()
-	target := net.JoinHostPort(cmp.Or(p.names[addr.Addr()], addr.Addr().String()), strconv.Itoa(int(addr.Port())))
-	p.mu.Unlock()
+	target := net.JoinHostPort(cmp.Or(to.Name, to.Addr.Addr().String()), strconv.Itoa(int(to.Addr.Port())))
 	proxy, err := p.choose(&url.URL{Scheme: "https", Host: target})
 	switch {
 	case err != nil:
 		return nil, err
-	case proxy == nil && p.standsIn(addr.Addr()):
+	case proxy == nil && p.standsIn(to.Addr.Addr()):
 		return nil, fmt.Errorf("%s has no address", target)
 	case proxy == nil:
-		return dial(ctx, addr.String())
+		return dial(ctx, to.Addr.String())
 	}
-	conn, err := dialThrough(ctx, proxy, target, addr, dial)
-	status, refused := errors.AsType[proxyRefusal](err)
-	forbidden := status == http.StatusForbidden || status == http.StatusProxyAuthRequired
-	if refused && !forbidden && target != addr.String() && !p.standsIn(addr.Addr()) {
-		// The name may be out of use, or unknown to the proxy.
-		if conn, err := dialThrough(ctx, proxy, addr.String(), addr, dial); err == nil {
-			return conn, nil
-		}
+	ask := func(ctx context.Context, target string) (net.Conn, error) {
+		return dialThrough(ctx, proxy, target, to.Addr, dial)
+	}
+	var conn net.Conn
+	if to.Name == "" || p.standsIn(to.Addr.Addr()) {
+		conn, err = ask(ctx, target)
+	} else {
+		conn, err = askBothWays(ctx, target, to, ask)
 	}
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		p.warnings.Do(func() {
@@ -144,6 +143,48 @@ func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc)
 		})
 	}
 	return conn, err
+}
+
+// askBothWays asks for a name, and for its address too if the proxy refuses the name or is slow over it.
+// A ban on the name is an answer, unless the device also gives the address.
+func askBothWays(ctx context.Context, name string, to directory.Target, ask dialFunc) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience, giveUp := headStart(ctx)
+	defer giveUp()
+	var byAddress net.Conn
+	var dialling sync.WaitGroup
+	dialling.Go(func() {
+		if <-patience.Done(); ctx.Err() != nil {
+			return
+		}
+		if conn, err := ask(ctx, to.Addr.String()); err == nil {
+			byAddress = conn
+			cancel()
+		}
+	})
+	conn, err := ask(ctx, name)
+	if status, refused := errors.AsType[proxyRefusal](err); !refused || status.bans() && !to.Written {
+		cancel()
+	}
+	giveUp()
+	dialling.Wait()
+	switch {
+	case byAddress == nil:
+		return conn, err
+	case err == nil:
+		conn.Close()
+	}
+	return byAddress, nil
+}
+
+// headStart returns a context that lasts for as long as the first of two ways is tried alone.
+func headStart(ctx context.Context) (context.Context, context.CancelFunc) {
+	alone := proxyHeadStart
+	if deadline, ok := ctx.Deadline(); ok { // a knock's is short
+		alone = min(alone, time.Until(deadline)/2)
+	}
+	return context.WithTimeout(ctx, alone)
 }
 
 // A firstHop is the end of a dial to the proxy, or of a direct one.
@@ -158,11 +199,7 @@ type firstHop struct {
 func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc) firstHop {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	headStart := proxyHeadStart
-	if deadline, ok := ctx.Deadline(); ok { // a knock's is short
-		headStart = min(headStart, time.Until(deadline)/2)
-	}
-	patience, giveUp := context.WithTimeout(ctx, headStart)
+	patience, giveUp := headStart(ctx)
 	defer giveUp()
 	var direct net.Conn
 	var dialling sync.WaitGroup
@@ -215,6 +252,10 @@ type proxyRefusal int
 
 func (r proxyRefusal) Error() string {
 	return fmt.Sprintf("the proxy answered %d %s", int(r), http.StatusText(int(r)))
+}
+
+func (r proxyRefusal) bans() bool {
+	return r == http.StatusForbidden || r == http.StatusProxyAuthRequired
 }
 
 // requestTunnel may read ahead, since the far end is a TLS server, and says nothing until it is spoken to.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 
 	"qmesh/internal/base/wait"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/timing"
 )
 
@@ -27,7 +29,7 @@ func TestALaptopDialsDirectlyOnlyIfItsProxyIsOutOfReach(t *testing.T) {
 		hub := netip.MustParseAddrPort("192.0.2.1:443")
 		for proxy, want := range map[string]bool{"is unknown": true, "is silent": true, "hangs up": false, "is slow to hang up": false} {
 			ctx, cancel := context.WithTimeout(t.Context(), timing.Dial)
-			_, err := p.dial(ctx, hub, func(ctx context.Context, address string) (net.Conn, error) {
+			_, err := p.dial(ctx, directory.Target{Addr: hub}, func(ctx context.Context, address string) (net.Conn, error) {
 				switch {
 				case address == hub.String(), proxy == "hangs up", proxy == "is slow to hang up" && wait.For(ctx, timing.Dial-time.Second) == nil:
 					near, far := net.Pipe()
@@ -94,85 +96,61 @@ func TestOnlyOneConnectionToAProxyIsKept(t *testing.T) {
 	})
 }
 
-func TestAProxyIsAskedByANameOnlyWhileThatLeadsToTheAddress(t *testing.T) {
-	t.Parallel()
-	hub := netip.MustParseAddrPort("192.0.2.1:443")
-	for fate, c := range map[string]struct {
-		now  []netip.Addr
-		err  error
-		want string
-	}{
-		"stays": {now: []netip.Addr{hub.Addr()}, want: "hub.example:443"},
-		"moves": {now: []netip.Addr{hub.Addr().Next()}, want: hub.String()},
-		"dies":  {err: &net.DNSError{IsNotFound: true}, want: hub.String()},
-	} {
-		p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
-		resolve := func(addrs []netip.Addr, err error) {
-			if _, err := p.resolve(t.Context(), "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return addrs, err }); err != nil {
-				t.Fatal(err)
-			}
-		}
-		resolve([]netip.Addr{hub.Addr()}, nil)
-		resolve(c.now, c.err)
-		near, far := net.Pipe()
-		go func() {
-			_, _ = p.dial(t.Context(), hub, func(context.Context, string) (net.Conn, error) { return near, nil })
-		}()
-		request, err := http.ReadRequest(bufio.NewReader(far))
-		far.Close()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if request.Host != c.want {
-			t.Errorf("once the name %s, the proxy is asked for %s", fate, request.Host)
-		}
-	}
-}
-
-// dialDeadName dials a hub through a proxy that passes its address, and gives some reply to its name.
-func dialDeadName(ctx context.Context, toName string) error {
-	hub := netip.MustParseAddrPort("192.0.2.1:443")
+// dialPlaces dials a hub's places through a proxy that gives a status to each request, or with none stays silent.
+func dialPlaces(t *testing.T, places []directory.Place, statuses map[string]string) (asked []string, err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), timing.Dial)
+	defer cancel()
 	p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/"}, slog.New(slog.DiscardHandler))
-	_, _ = p.resolve(ctx, "hub.example", func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{hub.Addr()}, nil })
-	_, err := p.dial(ctx, hub, func(context.Context, string) (net.Conn, error) {
+	_, _ = p.resolve(ctx, "hub.example", func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{places[0].Addr.Addr()}, nil
+	})
+	var mu sync.Mutex
+	_, err = p.dial(ctx, directory.TargetAt(places, places[0].Addr), func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
-			reply := toName
-			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil && r.Host == hub.String() {
-				reply = "HTTP/1.1 200 OK\r\n\r\n"
+			r, err := http.ReadRequest(bufio.NewReader(far))
+			if err != nil {
+				return
 			}
-			_, _ = io.WriteString(far, reply)
+			mu.Lock()
+			asked = append(asked, r.Host)
+			mu.Unlock()
+			if status := statuses[r.Host]; status != "" {
+				_, _ = io.WriteString(far, "HTTP/1.1 "+status+" Text\r\n\r\n")
+			}
 		}()
 		return near, nil
 	})
-	return err
+	synctest.Wait()
+	return asked, err
 }
 
-func TestAProxyThatCannotFindANameIsAskedForTheAddress(t *testing.T) {
+func TestAProxyIsAskedForEachWayThatAHubGives(t *testing.T) {
 	t.Parallel()
-	for status, want := range map[string]bool{"503": true, "404": true, "407": false} {
-		if err := dialDeadName(t.Context(), "HTTP/1.1 "+status+" No\r\n\r\n"); (err == nil) != want {
-			t.Errorf("after a %s for the name: %v", status, err)
-		}
-	}
-}
-
-// This passes while the bug shows. The proxy takes longer than the whole dial to find that the name is dead.
-func TestKnownIssueAProxyThatIsSlowToRefuseANameIsNotAskedForTheAddress(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), timing.Dial)
-		defer cancel()
-		if dialDeadName(ctx, "") == nil {
-			t.Error("it connected")
-		}
-	})
-}
-
-// This passes while the bug shows. The hub has given up the name, but the daemon takes the ban on that for a ban on the hub.
-func TestKnownIssueABanOnAHubsFormerNameHidesItsAddress(t *testing.T) {
-	t.Parallel()
-	if dialDeadName(t.Context(), "HTTP/1.1 403 No\r\n\r\n") == nil {
-		t.Error("it connected")
+	const name, address = "hub.example:443", "192.0.2.1:443"
+	written := directory.Place{Addr: netip.MustParseAddrPort(address)}
+	named := directory.Place{Addr: written.Addr, Name: "hub.example"}
+	for what, c := range map[string]struct {
+		places            []directory.Place
+		toName, toAddress string
+		asked             []string
+		connects          bool
+	}{
+		"the name passes":                   {[]directory.Place{written, named}, "200", "403", []string{name}, true},
+		"the hub has dropped a banned name": {[]directory.Place{written}, "403", "200", []string{address}, true},
+		"it gives the address too":          {[]directory.Place{named, written}, "403", "200", []string{name, address}, true},
+		"it gives only a banned name":       {[]directory.Place{named}, "403", "200", []string{name}, false},
+		"the password is wrong":             {[]directory.Place{named}, "407", "200", []string{name}, false},
+		"the proxy cannot find the name":    {[]directory.Place{named}, "503", "200", []string{name, address}, true},
+		"it says so another way":            {[]directory.Place{named}, "404", "200", []string{name, address}, true},
+		"it is slow to find that out":       {[]directory.Place{named}, "", "200", []string{name, address}, true},
+		"it refuses both":                   {[]directory.Place{named, written}, "403", "403", []string{name, address}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			asked, err := dialPlaces(t, c.places, map[string]string{name: c.toName, address: c.toAddress})
+			if !slices.Equal(asked, c.asked) || (err == nil) != c.connects {
+				t.Errorf("if %s, the proxy is asked for %v: %v", what, asked, err)
+			}
+		})
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
+
+	"qmesh/internal/network/directory"
 )
 
 func TestCopiesToASilentRemoteSlowDown(t *testing.T) {
@@ -63,7 +65,7 @@ func askProxy(ctx context.Context, t *testing.T, reply string) (logged string, _
 	if err != nil || !p.standsIn(addrs[0]) {
 		t.Fatal(addrs, err)
 	}
-	_, err = p.dial(ctx, netip.AddrPortFrom(addrs[0], 443), func(_ context.Context, address string) (net.Conn, error) {
+	_, err = p.dial(ctx, directory.Target{Addr: netip.AddrPortFrom(addrs[0], 443), Name: "gateway.example"}, func(_ context.Context, address string) (net.Conn, error) {
 		near, far := net.Pipe()
 		t.Cleanup(func() { far.Close() })
 		go func() {
@@ -105,14 +107,10 @@ func TestProxySettings(t *testing.T) {
 		}
 	}
 	p, _ := newWebProxy(&httpproxy.Config{HTTPSProxy: "http://proxy.example/", NoProxy: "10.0.0.0/8,.clinic.example"}, slog.New(slog.DiscardHandler))
-	for name, addr := range map[string]string{"a.clinic.example": "192.0.2.1", "b.example": "192.0.2.2"} {
-		_, _ = p.resolve(t.Context(), name, func(context.Context, string, string) ([]netip.Addr, error) {
-			return []netip.Addr{netip.MustParseAddr(addr)}, nil
-		})
-	}
+	names := map[string]string{"192.0.2.1:443": "a.clinic.example", "192.0.2.2:443": "b.example"}
 	for addr, want := range map[string]string{"10.1.1.1:443": "10.1.1.1:443", "192.0.2.1:443": "192.0.2.1:443", "192.0.2.2:443": "proxy.example:80 192.0.2.2:443"} {
 		var got string
-		_, _ = p.dial(t.Context(), netip.MustParseAddrPort(addr), func(_ context.Context, address string) (net.Conn, error) {
+		_, _ = p.dial(t.Context(), directory.Target{Addr: netip.MustParseAddrPort(addr), Name: names[addr]}, func(_ context.Context, address string) (net.Conn, error) {
 			got = strings.TrimSpace(got + " " + address)
 			return nil, io.EOF
 		})
@@ -161,10 +159,13 @@ func TestNamesThatShareABlockPagesAddressAreEachGivenToTheProxy(t *testing.T) {
 		})
 		hubs[name] = addrs[0]
 	}
+	if hubs["a.example"] == hubs["b.example"] {
+		t.Errorf("both are at %v, and only one would be dialled", hubs["a.example"])
+	}
 	for name, addr := range hubs {
 		near, far := net.Pipe()
 		go func() {
-			_, _ = p.dial(t.Context(), netip.AddrPortFrom(addr, 443), func(context.Context, string) (net.Conn, error) { return near, nil })
+			_, _ = p.dial(t.Context(), directory.Target{Addr: netip.AddrPortFrom(addr, 443), Name: name}, func(context.Context, string) (net.Conn, error) { return near, nil })
 		}()
 		if r, err := http.ReadRequest(bufio.NewReader(far)); err != nil || r.RequestURI != name+":443" {
 			t.Errorf("for %s the proxy got %v, %v", name, r, err)

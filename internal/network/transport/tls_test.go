@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -23,7 +22,7 @@ type detour struct {
 	handle func(net.Conn)
 }
 
-func (d detour) DialTCP(context.Context, netip.AddrPort) (net.Conn, error) {
+func (d detour) DialTCP(context.Context, directory.Target) (net.Conn, error) {
 	near, far := net.Pipe()
 	go d.handle(far)
 	return near, nil

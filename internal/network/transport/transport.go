@@ -13,6 +13,7 @@ import (
 	"net/netip"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
@@ -35,6 +36,8 @@ type Config struct {
 	// Advertise lists where others can always reach this device, as HOST:PORT.
 	// An entry of the form tcp://HOST:PORT makes it listen on that TCP port too.
 	Advertise []string
+	// SharesTCP leaves those ports to another program, which passes them on to the port of Listen.
+	SharesTCP bool
 	// Uplink is route.Config.Uplink.
 	Uplink directory.Kbits
 	// Hints come from the invitation.
@@ -53,6 +56,8 @@ type Config struct {
 	// Save may be nil. It may block, and is never called concurrently.
 	Save   func([]byte)
 	Logger *slog.Logger
+	// Side starts the TCP listeners. It may be nil.
+	Side *side.Services
 }
 
 // A Network is what a Mux needs from the machine. The lab supplies one with simulated sites, NATs and faults.
@@ -61,7 +66,7 @@ type Network interface {
 	// zero address stands for every interface, over IPv4 and IPv6.
 	ListenUDP(addr netip.AddrPort) (Socket, error)
 	ListenTCP(addr netip.AddrPort) (net.Listener, error)
-	DialTCP(ctx context.Context, addr netip.AddrPort) (net.Conn, error)
+	DialTCP(ctx context.Context, to directory.Target) (net.Conn, error)
 	// Resolve looks up a host name, never a literal address.
 	Resolve(ctx context.Context, host string) ([]netip.Addr, error)
 	// Source returns the address that a datagram to addr would leave from, or none.
@@ -101,6 +106,8 @@ type Stats struct {
 	// Control is everything but WireGuard's packets and what is relayed for others.
 	Control, Tunnel, Relayed Traffic
 	Split                    uint64
+	// Orders counts the copies of removal orders that it has sent.
+	Orders uint64
 }
 
 // Traffic counts packets and their UDP payloads.

@@ -41,7 +41,8 @@ const video = 6
 func perTick(kbit int) int { return kbit * 125 / int(time.Second/proxyTick) }
 
 func openProxiedLink(t *testing.T, kbit int, delay time.Duration, upload bool) proxiedLink {
-	sender, receiver := &stream{window: newWindow(upload)}, &stream{window: newWindow(!upload)}
+	sender, receiver := &stream{window: newWindow()}, &stream{window: newWindow()}
+	map[bool]*stream{true: sender, false: receiver}[upload].openWindow()
 	way := func(from, to *stream) *proxiedWay {
 		return &proxiedWay{from: from, to: to, perTick: perTick(kbit), inFlight: make([][]byte, delay/proxyTick)}
 	}
@@ -94,44 +95,29 @@ func TestAnOrderDoesNotWaitBehindWhatAProxyHasBuffered(t *testing.T) {
 	}
 }
 
-// This passes while the bug shows. The proxy already holds 2 s of the fast link's data when the link slows.
-func TestKnownIssueAnOrderWaitsInAProxyWhenItsLinkCollapses(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		l := openProxiedLink(t, 50_000, 50*time.Millisecond, false)
-		l.pass(10*time.Second, video)
-		l.there.perTick = perTick(64)
-		l.pass(3*time.Second, video)
-		l.sendOrder()
-		if _, heard := l.pass(30*time.Second, video); heard {
-			t.Error("the order came in time")
-		}
-	})
-}
-
-// This passes while the bug shows. The way back stands still, as while TCP repeats what a full modem has dropped.
-func TestKnownIssueStalledTalliesHoldBackAProxiedDownload(t *testing.T) {
+// The way back stands still, as while TCP repeats what a full modem has dropped.
+func TestStalledTalliesDoNotHoldBackAProxiedDownload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		l := openProxiedLink(t, 20_000, 50*time.Millisecond, false)
 		before, _ := l.pass(10*time.Second, 1)
 		l.back.perTick = 0
-		if after, _ := l.pass(6*time.Second, 1); after > before/2 {
-			t.Errorf("%d of %d kbit/s still arrive", after, before)
+		if after, _ := l.pass(6*time.Second, 1); after < before*9/10 {
+			t.Errorf("only %d of %d kbit/s arrive", after, before)
 		}
 	})
 }
 
-func TestAFarEndThatSendsNoTalliesGetsOneAndAllTheData(t *testing.T) {
-	s, data := &stream{window: newWindow(true)}, slices.Repeat([]byte{tunnelData}, 998)
+func TestADirectConnectionHasNoTalliesAndNoWindow(t *testing.T) {
+	s, data := &stream{window: newWindow()}, slices.Repeat([]byte{tunnelData}, 998)
 	written := 0
 	for range 1000 {
 		s.send([][]byte{data})
 		frames := s.next(nil)
 		written += len(frames)
-		s.take(frames[len(frames)-1000:], func([]byte, int) {})
+		s.take(frames, func([]byte, int) {})
 	}
-	if want := 1000*1000 + 2 + tallySize; written != want {
+	if want := 1000 * 1000; written != want {
 		t.Errorf("it got %d bytes, and not %d", written, want)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"qmesh/internal/network/directory"
 )
 
 func TestOnlyTheForwardedHostCanBeReached(t *testing.T) {
@@ -43,7 +45,7 @@ func TestANewFirewallStallsConnectionsToOtherPorts(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer l.Close()
-		near, err := e[0].network.DialTCP(t.Context(), netip.AddrPortFrom(w.Endpoint(1).Addr(), port))
+		near, err := e[0].network.DialTCP(t.Context(), directory.Target{Addr: netip.AddrPortFrom(w.Endpoint(1).Addr(), port)})
 		if err != nil {
 			t.Fatal(err)
 		}

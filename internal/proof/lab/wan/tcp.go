@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wait"
+	"qmesh/internal/network/directory"
 )
 
 // An invented TCP connection is a real one that starts with the dialler's number and
@@ -104,7 +105,8 @@ func (l *listener) Close() error {
 	return nil
 }
 
-func (h *host) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+func (h *host) DialTCP(ctx context.Context, dial directory.Target) (net.Conn, error) {
+	to := dial.Addr
 	p, site := h.locate()
 	own, ok := p.addr(site, to.Addr().Is6())
 	target, near := h.table.holder(p, netip.AddrPortFrom(to.Addr(), Listen.Port()))

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/transport"
 )
 
@@ -238,7 +239,7 @@ func TestOnlyTheOnePortGetsOut(t *testing.T) {
 				_, _ = io.Copy(c, c)
 			}
 		}()
-		c, err := e[1].network.DialTCP(context.Background(), addr)
+		c, err := e[1].network.DialTCP(context.Background(), directory.Target{Addr: addr})
 		if (err == nil) != allowed {
 			t.Fatalf("port %d: %v", port, err)
 		}
@@ -277,7 +278,7 @@ func TestAHospitalAndTwentyThousandRoamersFitOneNetwork(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	near, err := e[1].network.DialTCP(t.Context(), w.Endpoint(first))
+	near, err := e[1].network.DialTCP(t.Context(), directory.Target{Addr: w.Endpoint(first)})
 	if err != nil {
 		t.Fatal(err)
 	}
