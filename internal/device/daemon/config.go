@@ -24,8 +24,8 @@ type Config struct {
 	Listen netip.AddrPort
 	// Endpoints, if any, replace those given when the device was made.
 	Endpoints []string
-	// NoDSCP is transport.Config's.
-	NoDSCP bool
+	// NoDSCP and SharesTCP are transport.Config's.
+	NoDSCP, SharesTCP bool
 	// Tunnel holds the user's choices. Start fills in what ties it to this device.
 	Tunnel tunnel.Config
 	Logger *slog.Logger

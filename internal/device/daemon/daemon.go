@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -43,6 +44,7 @@ type Daemon struct {
 	counters  counters
 	started   clock.Time
 	attention attention
+	side      side.Services
 	// unlogged holds the events that wait to be written to the log.
 	unlogged chan []view.Event
 
@@ -157,7 +159,7 @@ func newDaemon(cfg Config, id store.Identity) *Daemon {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Clock = clock.Watch(cmp.Or[clock.Clock](cfg.Clock, clock.System{}))
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
-	d.inbox = newInbox()
+	d.inbox, d.side.Logger = newInbox(), cfg.Logger
 	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}
@@ -238,6 +240,9 @@ func (d *Daemon) arriving(peer wire.Key) (bytes uint64, midway bool) {
 	}
 	return d.mesh.Arriving(peer)
 }
+
+// Side starts what this process serves beside the device. Status warns of each service until it has started.
+func (d *Daemon) Side() *side.Services { return &d.side }
 
 // Close stops the device, and reports whether everything reached the disk.
 func (d *Daemon) Close() error { return d.stop(nil) }

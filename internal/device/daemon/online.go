@@ -72,7 +72,7 @@ func (d *Daemon) openNetwork() error {
 	cfg := d.cfg.Tunnel
 	cfg.Dir, cfg.Restored = d.cfg.Dir, d.View().Restored
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.gateView, d.cfg.Clock, d.cfg.Logger
-	cfg.Advertised = len(d.endpoints()) > 0
+	cfg.Advertised, cfg.Side = len(d.endpoints()) > 0, &d.side
 	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
 		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
 	}
@@ -137,7 +137,7 @@ func (d *Daemon) openPort() (*transport.Mux, error) {
 	}
 	return transport.Open(transport.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: hints,
-		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Logger: d.cfg.Logger,
+		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Logger: d.cfg.Logger, Side: &d.side, SharesTCP: d.cfg.SharesTCP,
 		Small: d.cfg.Tunnel.Userspace, NoDSCP: d.cfg.NoDSCP, Saved: saved, Uplink: directory.Kbits(d.cfg.Tunnel.Uplink.Rate / 1000),
 		Save: func(data []byte) {
 			latest.Store(&data)

@@ -22,6 +22,7 @@ import (
 
 	"qmesh/internal/base/batch"
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
@@ -72,6 +73,8 @@ type Config struct {
 	// WantSecret is told of a peer that holds a newer group secret. It must not block.
 	WantSecret func(peer wire.Key)
 	Logger     *slog.Logger
+	// Side starts the ports that the tunnel opens on this machine.
+	Side *side.Services
 	// Dir is where the fence, the visits and the openers of connections are saved, unless it is empty.
 	Dir string
 	// Restored is true if Dir is a copy.
@@ -168,6 +171,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.Side = cmp.Or(cfg.Side, &side.Services{Logger: cfg.Logger})
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
@@ -233,7 +237,7 @@ func (t *Tunnel) openStack() error {
 		t.ways = guard.NewWays(t.cfg.Dir, t.cfg.View)
 		t.user = userspace.New(t.ctx, userspace.Config{
 			Filter: t.filter, MTU: cfg.MTU, Forwards: cfg.Forwards, Exposes: cfg.Exposes, Socks5: cfg.Socks5, Ways: t.ways,
-			Inject: t.inject, DeclinedBy: t.sessions.DeclinedBy, Dropped: t.counts.drop, Warn: t.warn, Logger: cfg.Logger, Running: &t.running,
+			Inject: t.inject, DeclinedBy: t.sessions.DeclinedBy, Dropped: t.counts.drop, Warn: t.warn, Logger: cfg.Logger, Running: &t.running, Side: cfg.Side,
 		})
 		t.stack = t.user
 	default:
@@ -266,14 +270,16 @@ func (t *Tunnel) openPorts() error {
 			return err
 		}
 	}
-	if t.cfg.DNS != "" {
-		serve, err := t.resolver.Listen(userspace.OnLoopback(t.cfg.DNS))
-		if err != nil {
-			return fmt.Errorf("dns: %w", err)
-		}
-		t.running.Go(serve)
+	if t.cfg.DNS == "" {
+		return nil
 	}
-	return nil
+	return t.cfg.Side.Start(t.ctx, &t.running, "--dns "+t.cfg.DNS, func() error {
+		serve, err := t.resolver.Listen(userspace.OnLoopback(t.cfg.DNS))
+		if err == nil {
+			t.running.Go(serve)
+		}
+		return err
+	})
 }
 
 // Gate returns what judges this device's packets.

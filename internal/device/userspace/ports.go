@@ -14,17 +14,17 @@ import (
 
 // OpenPorts starts what the configuration asks to listen on.
 func (s *Stack) OpenPorts() error {
-	var public []string
 	for _, f := range s.cfg.Forwards {
 		target := net.JoinHostPort(f.Device, fmt.Sprint(f.Port))
 		dial := func(ctx context.Context) (net.Conn, error) { return s.Dial(ctx, f.Proto, target) }
-		local, err := s.serve(f.Proto, dial,
-			func() (net.Listener, error) { return proxy.Listen(f.Local) },
-			func() (net.PacketConn, error) { return net.ListenPacket("udp", f.Local) })
+		err := s.openLocal("--forward", f.Proto+"/"+f.Local, func() (net.Addr, error) {
+			return s.serve(f.Proto, dial,
+				func() (net.Listener, error) { return proxy.Listen(f.Local) },
+				func() (net.PacketConn, error) { return net.ListenPacket("udp", f.Local) })
+		})
 		if err != nil {
-			return fmt.Errorf("forward to %s: %w", target, err)
+			return err
 		}
-		public = appendIfPublic(public, "--forward", local.String())
 	}
 	for _, e := range s.cfg.Exposes {
 		_, err := s.serve(e.Proto, s.dialService(e),
@@ -34,16 +34,29 @@ func (s *Stack) OpenPorts() error {
 			return fmt.Errorf("expose %s/%d: %w", e.Proto, e.Port, err)
 		}
 	}
-	if s.cfg.Socks5 != "" {
+	if s.cfg.Socks5 == "" {
+		return nil
+	}
+	return s.openLocal("--socks5", s.cfg.Socks5, func() (net.Addr, error) {
 		l, err := proxy.Listen(OnLoopback(s.cfg.Socks5))
 		if err != nil {
-			return fmt.Errorf("socks5: %w", err)
+			return nil, err
 		}
 		s.run(l, func() { proxy.Socks5(s.ctx, l, s.Dial, s.cfg.Logger) })
-		public = appendIfPublic(public, "--socks5", l.Addr().String())
-	}
-	s.cfg.Warn("ports", public)
-	return nil
+		return l.Addr(), nil
+	})
+}
+
+// openLocal opens one of this machine's ports, now or once it can.
+func (s *Stack) openLocal(option, value string, open func() (net.Addr, error)) error {
+	name := option + " " + value
+	return s.cfg.Side.Start(s.ctx, s.cfg.Running, name, func() error {
+		local, err := open()
+		if err == nil {
+			s.cfg.Warn(name, warnIfPublic(option, local.String()))
+		}
+		return err
+	})
 }
 
 func (s *Stack) dialService(e Expose) proxy.Dialer {
@@ -92,11 +105,11 @@ func OnLoopback(address string) string {
 	return address
 }
 
-func appendIfPublic(warnings []string, option, address string) []string {
+func warnIfPublic(option, address string) []string {
 	if a, err := netip.ParseAddrPort(address); err != nil || a.Addr().IsLoopback() {
-		return warnings
+		return nil
 	}
-	return append(warnings, fmt.Sprintf("%s listens on %s: whoever can reach that address uses the mesh as this device", option, address))
+	return []string{fmt.Sprintf("%s listens on %s: whoever can reach that address uses the mesh as this device", option, address)}
 }
 
 // Unserved reports whether a TCP port is exposed, and its service has not lately taken a connection.

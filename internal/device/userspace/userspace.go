@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/host/guard"
 	"qmesh/internal/device/tunnel/filter"
@@ -34,6 +35,7 @@ type Config struct {
 	Logger     *slog.Logger
 	// Running is given the goroutines that serve ports.
 	Running *sync.WaitGroup
+	Side    *side.Services
 }
 
 // A Stack is a network stack inside the process, with its ways in and out.

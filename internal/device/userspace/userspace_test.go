@@ -15,6 +15,7 @@ import (
 	socks "golang.org/x/net/proxy"
 
 	"qmesh/internal/base/errno"
+	"qmesh/internal/base/side"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -164,14 +165,39 @@ func TestBadOptions(t *testing.T) {
 	if f := Must(userspace.ParseForward("tcp/:8080=archive:80")); f.Local != "127.0.0.1:8080" {
 		t.Errorf("a forward with no host listens on %s", f.Local)
 	}
-	busy := Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer busy.Close()
 	w := NewWorld(t, "a")
-	for _, cfg := range []tunnel.Config{{MTU: 100}, {Socks5: busy.Addr().String()}, {Exposes: []userspace.Expose{{Proto: "tcp", Port: 1, Target: "a:1"}, {Proto: "tcp", Port: 1, Target: "b:1"}}}} {
+	for _, cfg := range []tunnel.Config{{MTU: 100}, {Socks5: "1080"}, {Exposes: []userspace.Expose{{Proto: "tcp", Port: 1, Target: "a:1"}, {Proto: "tcp", Port: 1, Target: "b:1"}}}} {
 		w.Prepare("a", &cfg)
 		if _, err := tunnel.Open(cfg); err == nil {
 			t.Errorf("opened with %+v", cfg)
 		}
+	}
+}
+
+func TestABusyPortStopsNoTunnelAndIsTakenOnceItIsFree(t *testing.T) {
+	t.Parallel()
+	var busy []net.Listener
+	take := func() string {
+		busy = append(busy, Must(net.Listen("tcp", "127.0.0.1:0")))
+		return busy[len(busy)-1].Addr().String()
+	}
+	services := new(side.Services)
+	NewWorld(t, "a").UpUserspace("a", tunnel.Config{
+		Side: services, Socks5: take(), DNS: take(), Forwards: []userspace.Forward{{Proto: "tcp", Local: take(), Device: "a", Port: 1}},
+	})
+	if w := services.Warnings(); len(w) != len(busy) {
+		t.Errorf("it warns of %q", w)
+	}
+	for _, l := range busy {
+		l.Close()
+	}
+	for deadline := time.Now().Add(time.Minute); services.Warnings() != nil; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal(services.Warnings())
+		}
+	}
+	for _, l := range busy {
+		Must(net.Dial("tcp", l.Addr().String())).Close()
 	}
 }
 

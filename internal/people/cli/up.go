@@ -13,13 +13,13 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/crowd"
-	"qmesh/internal/base/errno"
 	"qmesh/internal/base/quiet"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
@@ -72,6 +72,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	f.IntVar(&t.MTU, "mtu", 0, "the tunnels' MTU in `BYTES` (default 1280)")
 	f.TextVar(&t.Uplink, "uplink", t.Uplink, "send off the LAN at no more than `RATE`, like 10mbit; auto learns it, and off does not")
 	f.BoolVar(&u.config.NoDSCP, "no-dscp", false, "show routers no marks of priority, such as a call's")
+	f.BoolVar(&u.config.SharesTCP, "share-tcp", false, "leave the ports of tcp:// endpoints to another program, which passes them on to the port of --listen")
 	f.StringVar(&u.metrics, "metrics", "", "serve Prometheus metrics on `ADDR:PORT`")
 	f.StringArrayVar(&u.hooks, "notify", nil, "POST what needs an admin, until it is settled, to the URL in `FILE`; repeatable")
 	f.StringArrayVar(&u.links, "notify-link", nil, "have notifications open the page at `URL`; one for each --notify, in order")
@@ -189,11 +190,11 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
 	if u.metrics != "" {
-		stop, err := serveMetrics(ctx, u, metrics.Handler(d), config.Logger)
+		stop, err := serveMetrics(ctx, d, u.metrics)
+		defer stop()
 		if err != nil {
 			return err
 		}
-		defer stop()
 	}
 	if s, err := d.Status(ctx); err == nil {
 		config.Logger.Info("running", "device", s.Name, "standing", standing(&s), "listen", s.Listen, "version", currentVersion())
@@ -205,26 +206,21 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	return nil // closing gives the cause
 }
 
-// serveMetrics waits for an address that the machine does not have yet, as its mesh address is until it is admitted.
-func serveMetrics(ctx context.Context, u *upFlags, h http.Handler, logger *slog.Logger) (stop func(), err error) {
-	l, err := listenHTTP(ctx, u.metrics)
-	if err == nil {
-		return serveHTTP(l, h), nil
-	}
-	if !errno.Is(err, syscall.EADDRNOTAVAIL) || u.config.Tunnel.Userspace {
-		return nil, err
-	}
-	logger.Warn("metrics wait until this machine has their address", "address", u.metrics)
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(time.Second) {
-			if l, err := listenHTTP(ctx, u.metrics); err == nil {
-				context.AfterFunc(ctx, serveHTTP(l, h))
-				return
-			}
+// serveMetrics waits for a port that is taken, and for an address that the machine does not have yet, such as its mesh address.
+func serveMetrics(ctx context.Context, d *daemon.Daemon, address string) (stop func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var trying sync.WaitGroup
+	err = d.Side().Start(ctx, &trying, "--metrics "+address, func() error {
+		l, err := listenHTTP(ctx, address)
+		if err == nil {
+			context.AfterFunc(ctx, serveHTTP(l, metrics.Handler(d)))
 		}
-	}()
-	return stop, nil
+		return err
+	})
+	return func() {
+		cancel()
+		trying.Wait()
+	}, err
 }
 
 // listenHTTP takes an address with no host to mean loopback, not every interface.
