@@ -24,15 +24,15 @@ import (
 )
 
 // nextRelease holds the edits that make a newer release: a change that adds a device
-// also switches to format 6, whose entries have a field that this release lacks.
+// also switches to format 7, whose entries have a field that this release lacks.
 var nextRelease = []builds.Edit{
-	{File: "core/roster/format.go", Old: "const MaxFormat = 5", New: "const MaxFormat = 6"},
+	{File: "core/roster/format.go", Old: "const MaxFormat = 6", New: "const MaxFormat = 7"},
 	{File: "core/roster/apply.go", Old: "d.changeFormat(c.Format))", New: `d.changeFormat(c.Format))
 		if len(c.Add) > 0 && len(parent.Admins) > 0 {
-			d.settings.Format = 6
+			d.settings.Format = 7
 		}`},
 	{File: "core/chain/entry.go", Old: "type Body struct {", New: "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
-	{File: "core/chain/node.go", Old: "child := newNode(", New: `if n.Header.Format > 5 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
+	{File: "core/chain/node.go", Old: "child := newNode(", New: `if n.Header.Format > 6 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
 			body.Later = 1
 		}
 		child := newNode(`},

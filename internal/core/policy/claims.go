@@ -15,14 +15,13 @@ import (
 // A Memory is what a device keeps of its last layout. A log in format 1 forgets a
 // removed gateway's subnets, and no log says which ones a device used to have business with.
 type Memory struct {
-	// Subnets are its claims, each as the vacancy that it is or would leave.
-	Subnets []roster.Vacancy `json:"subnets,omitempty"`
+	// Subnets are its claims.
+	Subnets []Known `json:"subnets,omitempty"`
 	// Used are the subnets that its plain addresses have ever led to, and Moved the phones
 	// that came to it from another clinic's gateway. They tell whose a connection of unknown age can be.
-	Used     []Use        `json:"used,omitempty"`
-	Moved    []netip.Addr `json:"moved,omitempty"`
-	Since    Since        `json:"since,omitzero"`
-	Releases Releases     `json:"releases,omitzero"`
+	Used  []Use        `json:"used,omitempty"`
+	Moved []netip.Addr `json:"moved,omitempty"`
+	Since Since        `json:"since,omitzero"`
 }
 
 // A Use is a clinic's subnet.
@@ -92,7 +91,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	l.recall(last)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
-		l.Memory.Subnets, l.Memory.Releases = memory.Subnets, memory.Releases
+		l.Memory.Subnets = memory.Subnets
 	} else if l.steady = reflect.DeepEqual(l.Memory, memory); !l.steady {
 		l.Memory.Since = l.Since()
 	}
@@ -122,11 +121,9 @@ func allClaims(r *roster.Roster, memory Memory) (claims []Claim) {
 		}
 	}
 	vacancies := r.Closed()
-	for _, v := range memory.Subnets {
-		_, present := r.Member(v.Gateway)
-		logged := slices.ContainsFunc(vacancies, v.Same) || slices.ContainsFunc(r.Vacancies(), v.Same)
-		if !present && !logged && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
-			vacancies = append(vacancies, v)
+	for _, k := range memory.Subnets {
+		if k.ID == 0 && forgottenByFormat1(r, k.Vacancy) && !slices.ContainsFunc(r.Routers(), k.FilledBy) {
+			vacancies = append(vacancies, k.Vacancy)
 		}
 	}
 	for _, v := range vacancies {
@@ -147,15 +144,19 @@ func standIn(r *roster.Roster, v roster.Vacancy) End {
 func (l *Layout) claim(o outlook, memory Memory) {
 	all := allClaims(l.Roster, memory)
 	l.Memory, l.contest = Memory{}, o.contest(all)
-	remembered := memory.traced(l.Roster, all)
+	known := memory.recollect(l.Roster)
 	for _, c := range all {
-		if !l.contest.holds(c) && !slices.ContainsFunc(remembered, c.follows) {
+		if !l.contest.holds(c) && !known.holds(c) {
 			continue
 		}
-		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, c.Member.Vacate(c.Hosts))
+		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, Known{c.Member.Vacate(c.Hosts), known.ids[c.route()]})
 		if c.Vacant {
-			l.Warnings = append(l.Warnings, fmt.Sprintf("%s is closed, because its gateway %s was removed: the admins can reassign it with 'qmesh route add', "+
-				"or release it with 'qmesh route remove %[2]s %[1]s'", c.Hosts, c.Member.Name))
+			why := "was removed"
+			if l.Roster.Has(c.Member.Key) {
+				why = "could not keep it"
+			}
+			l.Warnings = append(l.Warnings, fmt.Sprintf("%s is closed, because its gateway %s %s: the admins can reassign it with 'qmesh route add', "+
+				"or release it with 'qmesh route remove %[2]s %[1]s'", c.Hosts, c.Member.Name, why))
 			continue
 		}
 		if alias, ok := l.Roster.Alias(c.Member, c.Hosts); ok {
@@ -166,7 +167,7 @@ func (l *Layout) claim(o outlook, memory Memory) {
 			l.lookup.Insert(c.Hosts, entrance{c.Member, roster.Alias{Subnet: c.Hosts, Range: c.Hosts}})
 		}
 	}
-	l.doubtReleases(memory)
+	l.claimUntraced(known)
 	for _, subnet := range l.Subnets() {
 		l.Warnings = append(l.Warnings, l.contest.meaning(subnet).warnings(l.Roster)...)
 	}

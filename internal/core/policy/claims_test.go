@@ -116,7 +116,7 @@ func TestTakingAccessAwayNeverRedirectsAnAddress(t *testing.T) {
 }
 
 func TestARememberedSubnetStaysClaimedWhenItIsWidened(t *testing.T) {
-	s, wider := twoClinics(t, 2), []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}
+	s, wider := twoClinics(t, roster.SubnetFormat), []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}
 	s.edit(roster.MemberEdit{Key: s.key("gateway"), DropRoutes: imaging}, roster.MemberEdit{Key: s.key("laptop"), Leave: []string{"south"}})
 	s.leadsTo("no-rule")
 	s.edit(roster.MemberEdit{Key: s.key("far-gateway"), DropRoutes: imaging, AddRoutes: wider})

@@ -17,7 +17,7 @@ import (
 )
 
 func TestASubnetThatIsHandedToARemovedGatewayStaysClosedUntilItIsReleased(t *testing.T) {
-	for _, format := range []uint64{4, 5} {
+	for _, format := range []uint64{4, 5, 6} {
 		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 3)})
 		old, heir, self := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-2"), org.Key("clinic-1-device-1")
 		subnet := []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
@@ -47,7 +47,7 @@ func TestNeitherOfTwoFormerClinicsWithTheSameNumbersCanProveItsLAN(t *testing.T)
 	for i, name := range []string{"clinic-1-gateway", "clinic-2-gateway"} {
 		org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key(name), AddRoutes: []netip.Prefix{subnet}}}}))
 		gateway, _ := org.Head.Roster.ByName(name)
-		memory.Subnets = append(memory.Subnets, gateway.Vacate(subnet))
+		memory.Subnets = append(memory.Subnets, policy.Known{Vacancy: gateway.Vacate(subnet)})
 		if l := memory.Layout(org.Head.Roster, org.Key("clinic-3-device-1")); l.Shadowed(l.Claims[0]) != (i > 0) {
 			t.Errorf("with %d former clinics, one is shadowed: %t", i+1, i == 0)
 		}
@@ -116,7 +116,7 @@ func overtakenHandover(format uint64, rival string) (*chaintest.Org, roster.Chan
 }
 
 func TestAHandoverThatFailsAtALiveGatewayReleasesNothing(t *testing.T) {
-	for _, format := range []uint64{4, 5} {
+	for _, format := range []uint64{4, 5, 6} {
 		for _, rival := range []string{"taken", "moved", "taken and removed"} {
 			org, handover := overtakenHandover(format, rival)
 			self, subnet := org.Key("clinic-1-device-1"), handover.Edit[0].DropRoutes
@@ -164,8 +164,12 @@ func TestALaptopThatMissedHalfAHandoverAndManyRemovalsGoesOnGuarding(t *testing.
 		t.Errorf("routed again, it claims %v and routes %v", l.Claims, l.Routes)
 	}
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, DropRoutes: routes}}}))
+	if l := off.look(t, org); len(l.Claims) != 1 || !l.Former(subnet) {
+		t.Errorf("after what may be a release, it claims %v", l.Claims)
+	}
+	org.Append(org.Change(roster.Change{Format: roster.SubnetFormat}))
 	if l := off.look(t, org); len(l.Claims) > 0 {
-		t.Errorf("after a release that it saw, it claims %v", l.Claims)
+		t.Errorf("after a switch that finds those numbers nowhere, it claims %v", l.Claims)
 	}
 }
 
@@ -184,6 +188,9 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 		"handover move pass-on",
 		"handover move pass-on move-on",
 		"handover move forget",
+		"move-old old-joins hand-third",
+		"route-third release-third move-old hand-stranger old-joins old-leaves",
+		"move-old hand-stranger move-old-on route-old release",
 	}
 	released := []string{
 		"route-stranger release move-old",
@@ -200,9 +207,11 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 		"move route release",
 		"forget look release",
 		"handover move look release-heir",
+		"route-third move-old release old-joins old-leaves",
+		"forget release",
 	}
 	for _, story := range slices.Concat(moved, released) {
-		for _, format := range []uint64{4, 5} {
+		for _, format := range []uint64{4, 5, roster.SubnetFormat} {
 			org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(3, 4)})
 			old, heir, stranger := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), org.Key("clinic-2-device-1")
 			drop, take := roster.MemberEdit{Key: old, DropRoutes: routes}, roster.MemberEdit{Key: heir, AddRoutes: routes}
@@ -214,6 +223,9 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 				"hand-stranger":  {drop, {Key: stranger, AddRoutes: routes}},
 				"hand-back":      {{Key: heir, DropRoutes: routes}, {Key: old, AddRoutes: routes}},
 				"route-third":    {{Key: org.Key("clinic-3-device-1"), AddRoutes: routes}},
+				"release-third":  {{Key: org.Key("clinic-3-device-1"), DropRoutes: routes}},
+				"hand-third":     {drop, {Key: org.Key("clinic-3-device-1"), AddRoutes: routes}},
+				"route-old":      {{Key: old, AddRoutes: routes}},
 				"old-joins":      {{Key: old, Join: []string{"clinic-3"}}},
 				"old-leaves":     {{Key: old, Leave: []string{"clinic-3"}}},
 				"pass-on":        {{Key: heir, DropRoutes: routes}, {Key: stranger, AddRoutes: routes}},
@@ -240,9 +252,73 @@ func TestALaptopThatWasOffTellsASubnetThatMovedFromOneThatWasReleased(t *testing
 					apply(roster.Change{Edit: edits[step], Remove: removals[step]})
 				}
 			}
-			if l := off.look(t, org); (len(l.Claims) > 0) != slices.Contains(moved, story) {
+			guarded := slices.Contains(moved, story) || format < roster.SubnetFormat
+			if l := off.look(t, org); (len(l.Claims) > 0) != guarded {
 				t.Errorf("%s, in format %d: it claims %v and routes %v", story, format, l.Claims, l.Routes)
 			}
 		}
 	}
+}
+
+// Format 4 then holds what it would after a deliberate release.
+func TestAnOvertakenHandoverLeavesItsSubnetGuardedInFormat4(t *testing.T) {
+	org, handover := overtakenHandover(4, "taken")
+	var on laptop
+	on.look(t, org)
+	if org.Append(handover); !guards(on.look(t, org), handover.Edit[0].DropRoutes[0]) {
+		t.Error("the subnet is unguarded")
+	}
+}
+
+// Format 1 holds what it would after a release, and a new route at another clinic. No switch can tell more.
+func TestALaptopThatWasOffGuardsASubnetThatMovedInFormat1(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 1, Devices: chaintest.Clinics(2, 4)})
+	old, heir, routes := org.Key("clinic-1-device-3"), org.Key("clinic-1-device-2"), []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: routes}}}))
+	var off laptop
+	off.look(t, org)
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, DropRoutes: routes}, {Key: heir, AddRoutes: routes}}}))
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: heir, Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}}}}))
+	for range 2 {
+		if !guards(off.look(t, org), routes[0]) {
+			t.Errorf("in format %d the subnet is unguarded", org.Head.Roster.Format())
+		}
+		org.Append(org.Change(roster.Change{Format: roster.SubnetFormat}))
+	}
+}
+
+func TestAfterTheSwitchTheAdminsCanSayThatAnUntracedSubnetWasReleased(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 5, Devices: chaintest.Clinics(2, 3)})
+	own, routes := org.Key("clinic-1-gateway"), []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: own, AddRoutes: routes}, {Key: org.Key("clinic-2-gateway"), AddRoutes: routes}}}))
+	var on laptop
+	release := roster.Change{Edit: []roster.MemberEdit{{Key: own, DropRoutes: routes}}}
+	for i, c := range []roster.Change{release, {Format: roster.SubnetFormat}, release} {
+		if !guards(on.look(t, org), routes[0]) {
+			t.Errorf("before change %d the subnet is unguarded", i)
+		}
+		org.Append(org.Change(c))
+	}
+	if l := on.look(t, org); len(l.Claims)+len(l.Memory.Subnets) > 0 {
+		t.Errorf("it claims %v, and remembers %v", l.Claims, l.Memory.Subnets)
+	}
+}
+
+func TestAnotherLogsIdsReleaseNothing(t *testing.T) {
+	subnet := netip.MustParsePrefix("192.168.7.0/24")
+	var moved laptop
+	for seed := range uint64(2) {
+		org := chaintest.New(chaintest.Spec{Seed: seed + 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 3)})
+		org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{subnet}}}}))
+		if seed > 0 {
+			org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), DropRoutes: []netip.Prefix{subnet}}}}))
+		}
+		if !guards(moved.look(t, org), subnet) {
+			t.Errorf("in log %d the subnet is unguarded", seed)
+		}
+	}
+}
+
+func guards(l *policy.Layout, hosts netip.Prefix) bool {
+	return slices.ContainsFunc(l.Claims, func(c policy.Claim) bool { return c.Hosts.Bits() <= hosts.Bits() && c.Hosts.Overlaps(hosts) })
 }

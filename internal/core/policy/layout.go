@@ -60,7 +60,7 @@ func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
 // holdsFor reports whether laying out another roster would give the same. It does for most entries,
 // which add, remove or edit some other device that has no routes.
 func (l *Layout) holdsFor(r *roster.Roster, self wire.Key) bool {
-	if !l.steady || l.Self != self || trustedUntil(r) != trustedUntil(l.Roster) || seenRevision(r) != seenRevision(l.Roster) {
+	if !l.steady || l.Self != self || r.Format() != l.Roster.Format() {
 		return false
 	}
 	old := l.Roster
@@ -73,7 +73,7 @@ func (l *Layout) holdsFor(r *roster.Roster, self wire.Key) bool {
 
 // sameSubnets reports whether two rosters surely have the same routes, and the same rules for them.
 func sameSubnets(a, b *roster.Roster) bool {
-	return slices.Equal(a.Routers(), b.Routers()) && a.SameNetworks(b) &&
+	return slices.Equal(a.Routers(), b.Routers()) && a.SameNetworks(b) && reflect.DeepEqual(a.Subnets(), b.Subnets()) &&
 		reflect.DeepEqual(a.Vacancies(), b.Vacancies()) && reflect.DeepEqual(a.Aliases(), b.Aliases()) // at once, where they share a slice
 }
 

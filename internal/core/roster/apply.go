@@ -47,7 +47,9 @@ func (d *draft) applyAll(judges *Authority, changes []Change) (next *Roster, pro
 			d.apply(&changes[d.change], judges)
 		}
 	}
+	followSubnets := d.watchSubnets(&Change{})
 	d.giveAliases(d.parent)
+	followSubnets()
 	d.boundSealers()
 	d.settings.Authority = new(d.authority)
 	d.commit()
@@ -75,6 +77,8 @@ type draft struct {
 func (d *draft) apply(written *Change, parent *Authority) {
 	c := d.spend(written)
 	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
+	defer d.watchSubnets(c)()
+	asked := c
 	c = d.merge(c)
 	defer d.reportUnlike(d.pairs, c)
 	for _, edit := range c.Networks {
@@ -95,7 +99,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	if c.Seen > 0 || d.revised {
 		edit = d.editMember
 	}
-	handed := d.handedOver(c)
+	handed := d.handedOver(c, asked)
 	for i, e := range c.Edit {
 		d.note("device "+e.Key.Short(), Change{Edit: c.Edit[i : i+1]}, edit(e))
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 // LatestFormat is the format in which a new log starts, and to which the tools advise switching.
-const LatestFormat = 5
+const LatestFormat = 6
 
 // MaxFormat is the newest format of the log that this build reads.
-const MaxFormat = 5
+const MaxFormat = 6
 
 // MergeFormat is the first format in which no bulk edit alters what an unrelated change does, and no restriction is dropped.
 const MergeFormat = 5
@@ -24,15 +24,15 @@ func (r *Roster) mergesExactly() bool { return r.trial || r.Format() >= MergeFor
 // ErrOldFormat refuses a change that the log's format cannot hold.
 const ErrOldFormat wire.Refusal = "old-format"
 
-// lastKeys holds the highest CBOR key that formats 1 to 4 gave each type in a change.
+// lastKeys holds the highest CBOR key that formats 1 to 5 gave each type in a change.
 // Any field with a higher key belongs to a later format.
-var lastKeys = map[reflect.Type][4]int{
-	reflect.TypeFor[Change]():      {16, 60, 70, 123},
-	reflect.TypeFor[NetworkEdit](): {3, 8, 8, 8},
-	reflect.TypeFor[Member]():      {8, 8, 9, 12},
-	reflect.TypeFor[MemberEdit]():  {8, 8, 9, 11},
-	reflect.TypeFor[Rule]():        {4, 4, 4, 7},
-	reflect.TypeFor[Selector]():    {4, 4, 5, 5},
+var lastKeys = map[reflect.Type][5]int{
+	reflect.TypeFor[Change]():      {16, 60, 70, 123, 141},
+	reflect.TypeFor[NetworkEdit](): {3, 8, 8, 8, 8},
+	reflect.TypeFor[Member]():      {8, 8, 9, 12, 12},
+	reflect.TypeFor[MemberEdit]():  {8, 8, 9, 11, 11},
+	reflect.TypeFor[Rule]():        {4, 4, 4, 7, 7},
+	reflect.TypeFor[Selector]():    {4, 4, 5, 5, 5},
 }
 
 // Format returns the format of the entry that made r. No later entry has a lower one.
@@ -89,6 +89,9 @@ func (d *draft) changeFormat(format uint64) error {
 	case format > MaxFormat:
 		return fmt.Errorf("%w: this build knows formats up to %d", wire.ErrNeedsUpgrade, MaxFormat)
 	default:
+		if d.Format() < SubnetFormat && format >= SubnetFormat {
+			d.numberSubnets()
+		}
 		d.settings.Format = format
 	}
 	return nil

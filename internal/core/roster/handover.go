@@ -13,11 +13,8 @@ import (
 
 var errNoHeir = fmt.Errorf("%w: the subnet stays where it was, since its new gateway cannot take it", ErrInvalid)
 
-// handedOver returns the routes that a change is about to hand over, each as the vacancy that it is or would leave.
-func (d *draft) handedOver(c *Change) (handed []Vacancy) {
-	if !d.mergesExactly() || len(c.Edit) < 2 {
-		return nil
-	}
+// givenNumbers returns the addresses of all the routes that a change's edits give.
+func givenNumbers(c *Change) *netipx.IPSet {
 	var b netipx.IPSetBuilder
 	for _, e := range c.Edit {
 		for _, route := range e.ownRoutes() {
@@ -25,6 +22,19 @@ func (d *draft) handedOver(c *Change) (handed []Vacancy) {
 		}
 	}
 	given, _ := b.IPSet() // it leaves out a prefix that is not valid
+	return given
+}
+
+// handedOver returns the routes that a merged change is about to hand over, each as the vacancy that it is or would leave.
+// From SubnetFormat on, a handover is one even if a concurrent change has overruled its second half.
+func (d *draft) handedOver(c, asked *Change) (handed []Vacancy) {
+	if !d.mergesExactly() || len(c.Edit) < 2 {
+		return nil
+	}
+	if d.Format() < SubnetFormat {
+		asked = c
+	}
+	given := givenNumbers(asked)
 	for _, e := range c.Edit {
 		for _, route := range e.DropRoutes {
 			if given.ContainsPrefix(route) {

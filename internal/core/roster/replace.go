@@ -89,6 +89,7 @@ func (d *draft) editPlace(e MemberEdit) {
 		p.Expires, p.Owner = p.Expires.after(e.Expires), e.ownerAfter(p.Owner)
 		if len(p.Networks) <= MaxMemberNetworks && len(p.Tags) <= MaxTags && len(p.Routes) <= MaxRoutes && CheckOwner(p.Owner) == nil {
 			d.keepPlace(p)
+			d.closeGiven(p, e.ownRoutes())
 		}
 	}
 }

@@ -55,6 +55,11 @@ type settings struct {
 
 	Delegations []Delegation `cbor:"60,keyasint,omitempty"`
 	Removals    Removals     `cbor:"51,keyasint,omitzero"` // not in the Manifest's part
+
+	Subnets    []Subnet `cbor:"150,keyasint,omitempty"`
+	LastSubnet SubnetID `cbor:"151,keyasint,omitempty"`
+	// FirstSubnets holds the route that each id had when the switch to SubnetFormat gave it out.
+	FirstSubnets []Route `cbor:"152,keyasint,omitempty"`
 }
 
 // ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.

@@ -16,7 +16,7 @@ type Vacancy struct {
 	// Networks and Tags are the gateway's last, which say who had business with the subnet.
 	Networks []string `cbor:"3,keyasint,omitempty" json:"networks,omitempty"`
 	Tags     []string `cbor:"4,keyasint,omitempty" json:"tags,omitempty"`
-	// Released is kept, rather than the vacancy deleted, for devices that remember the route.
+	// Released means that the subnet was handed over or released. Only a Subnet tells which.
 	Released bool `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
@@ -47,7 +47,11 @@ func (r *Roster) Closed() []Vacancy {
 }
 
 // handedTo returns the subnets that were handed to a gateway which had just been removed. The log releases them, but nobody meant that.
+// SubnetFormat has closeGiven instead.
 func (r *Roster) handedTo(p *Place) (closed []Vacancy) {
+	if r.Format() >= SubnetFormat {
+		return nil
+	}
 	all := r.Vacancies()
 	for _, route := range p.Routes {
 		v := Vacancy{Subnet: route, Gateway: p.Key, Networks: p.Networks, Tags: p.Tags}
@@ -57,6 +61,19 @@ func (r *Roster) handedTo(p *Place) (closed []Vacancy) {
 		}
 	}
 	return closed
+}
+
+// closeGiven closes the routes that a gateway is given after its removal, as they would be had they come first.
+func (d *draft) closeGiven(p Place, routes []netip.Prefix) {
+	if d.Format() < SubnetFormat || p.hasHeir() || len(p.Networks) == 0 {
+		return
+	}
+	gone := &Member{Key: p.Key, Networks: p.Networks, Tags: p.Tags}
+	for _, route := range routes {
+		if checkPrefix(route) == nil && d.checkFree(route, gone.Shares) == nil {
+			d.setVacancy(gone.Vacate(route))
+		}
+	}
 }
 
 // keepClosed makes vacancies of the subnets that only a place keeps closed, before the log forgets it.

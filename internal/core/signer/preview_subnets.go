@@ -14,6 +14,7 @@ import (
 // subnets says where plain and unique addresses would lead. It never leaves out a move.
 func (p *previewer) subnets() {
 	p.pairs()
+	p.releases()
 	var slight int
 	for _, move := range policy.Moves(p.before, p.after) {
 		if move.Grave {
@@ -39,6 +40,52 @@ func (p *previewer) subnets() {
 	if fresh != nil {
 		p.say("the routed machines get addresses that are unique in the mesh, which 'qmesh devices' will list, and names from %s on", some(fresh))
 	}
+}
+
+// releases says which subnets devices stop guarding, and which they cannot.
+func (p *previewer) releases() {
+	var released, untraced, kept []string
+	for _, route := range p.after.ReleasedSince(p.before) {
+		released = append(released, p.behind(route))
+	}
+	for _, s := range p.after.Subnets() {
+		if s.State == roster.Untraced && p.before.Format() < roster.SubnetFormat && p.after.Carrier(s.Gateway) == s.Gateway {
+			untraced = append(untraced, p.behind(s.Route()))
+		}
+	}
+	if p.after.Format() < roster.SubnetFormat {
+		for _, v := range p.withdrawn() {
+			kept = append(kept, p.behind(v.Route()))
+		}
+	}
+	if released != nil {
+		p.say("devices stop guarding %s, and may then send there unencrypted", some(released))
+	}
+	if untraced != nil {
+		p.say("devices that knew %s go on guarding those numbers, which another gateway has: if they were released, say so again with 'qmesh route remove' after the switch", some(untraced))
+	}
+	if kept != nil {
+		p.say("WARNING: a log in format %d cannot release %s, so devices go on guarding it, and lose a LAN with those numbers: run 'qmesh set format %d' first",
+			p.after.Format(), some(kept), roster.SubnetFormat)
+	}
+}
+
+func (p *previewer) behind(route roster.Route) string {
+	return fmt.Sprintf("%s (%s)", route.Hosts, p.after.Label(route.Gateway))
+}
+
+// withdrawn returns the routes and closed subnets that the change leaves to no gateway.
+func (p *previewer) withdrawn() []roster.Vacancy {
+	had, closed := p.before.Closed(), p.after.Closed()
+	for _, m := range lists.Without(p.before.Routers(), p.after.Routers()) {
+		for _, route := range m.Routes {
+			had = append(had, m.Vacate(route))
+		}
+	}
+	return slices.DeleteFunc(had, func(v roster.Vacancy) bool {
+		gateway, _ := p.after.Place(v.Gateway)
+		return slices.Contains(gateway.Routes, v.Subnet) || slices.ContainsFunc(closed, v.Same) || slices.ContainsFunc(p.after.Routers(), v.FilledBy)
+	})
 }
 
 // alias reports whether a route gets a new one. It says so if the route gets none, or takes one over.

@@ -108,6 +108,11 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 			return v.Gateway, nil
 		}
 	}
+	for _, key := range gone {
+		if r.Guards(roster.Route{Gateway: key, Hosts: dropped[0]}) {
+			return key, nil
+		}
+	}
 	switch {
 	case err == nil:
 		return m.Key, nil
@@ -136,12 +141,13 @@ func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEd
 	return edits
 }
 
-// retirement checks that a member has some routes, or stands by for them. For a standby it returns the mark of a retirement.
+// retirement checks that a member has some routes, has left them guarded, or stands by for them. For a standby it returns the mark of a retirement.
 // A promotion counts only once it is accepted, since until then the other admins are shown a standby.
 func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.Prefix) (*roster.Pairing, error) {
 	key, standsBy := r.StandsBySince(s.ledger.Roster(), m)
 	gateway, _ := r.Place(key)
-	err := takesAway(s, []wire.Key{m.Key}, "route", routes, func(m *roster.Member) []netip.Prefix { return slices.Concat(m.Routes, gateway.Routes) })
+	unknown := lists.Filter(routes, func(hosts netip.Prefix) bool { return !r.Guards(roster.Route{Gateway: m.Key, Hosts: hosts}) })
+	err := takesAway(s, []wire.Key{m.Key}, "route", unknown, func(m *roster.Member) []netip.Prefix { return slices.Concat(m.Routes, gateway.Routes) })
 	if !standsBy {
 		return nil, err
 	}

@@ -1,0 +1,208 @@
+package roster
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"go4.org/netipx"
+
+	"qmesh/internal/base/lists"
+)
+
+// One rule keeps the subnets, whatever moved their routes: a subnet that leaves its gateway passes to the routes
+// that hold its machines next. If there are none it is closed, unless the change asked for its release.
+
+// A holding is a route or a closed subnet, as the vacancy that it is or would leave.
+type holding struct {
+	Vacancy
+	state SubnetState
+}
+
+// holdings has one for each Route.
+func holdings(routers []*Member, closed []Vacancy) (all []holding) {
+	seen := map[Route]bool{}
+	add := func(v Vacancy, state SubnetState) {
+		if !seen[v.Route()] {
+			seen[v.Route()], all = true, append(all, holding{v, state})
+		}
+	}
+	for _, m := range routers {
+		for _, route := range m.Routes {
+			add(m.Vacate(route), Routed)
+		}
+	}
+	for _, v := range closed {
+		add(v, Closed)
+	}
+	return all
+}
+
+func (d *draft) newSubnet(route Route, state SubnetState) Subnet {
+	d.settings.LastSubnet++
+	return Subnet{ID: d.settings.LastSubnet, Hosts: route.Hosts, Gateway: route.Gateway, State: state}
+}
+
+// numberSubnets is the switch to SubnetFormat.
+func (d *draft) numberSubnets() {
+	for _, p := range d.settings.Places {
+		for _, v := range d.handedTo(p) {
+			d.setVacancy(v)
+		}
+	}
+	var all []Subnet
+	for _, h := range holdings(d.routers, d.Closed()) {
+		all = append(all, d.newSubnet(h.Route(), h.state))
+	}
+	for _, v := range d.Vacancies() {
+		if v.Released {
+			all = append(all, d.newSubnet(v.Route(), Untraced))
+		}
+	}
+	for _, s := range all {
+		d.settings.FirstSubnets = append(d.settings.FirstSubnets, s.Route())
+	}
+	d.settings.Subnets = withoutSettled(all)
+}
+
+// withoutSettled releases each untraced subnet that cannot have been handed over, since no other has any of its numbers.
+func withoutSettled(all []Subnet) []Subnet {
+	var b netipx.IPSetBuilder
+	for _, s := range all {
+		if s.State != Untraced {
+			b.AddPrefix(s.Hosts)
+		}
+	}
+	held, _ := b.IPSet() // all are valid
+	return slices.DeleteFunc(all, func(s Subnet) bool { return s.State == Untraced && !held.OverlapsPrefix(s.Hosts) })
+}
+
+// A subnetStep is one change's work on the subnets.
+type subnetStep struct {
+	*draft
+	// routersBefore and closedBefore held the subnets before the change.
+	routersBefore []*Member
+	closedBefore  []Vacancy
+	// dropped are the routes that the change takes away, and given the numbers that it gives to some gateway.
+	dropped map[Route]bool
+	given   *netipx.IPSet
+}
+
+// watchSubnets returns a function that brings the subnets up to date with what has been done to the routes since.
+// It goes by the change as it was asked for, since a handover whose second half is overruled is no release.
+func (d *draft) watchSubnets(asked *Change) (follow func()) {
+	if d.Format() < SubnetFormat {
+		return func() {}
+	}
+	step := subnetStep{d, d.routers, d.Closed(), map[Route]bool{}, givenNumbers(asked)}
+	if slices.ContainsFunc(asked.Edit, func(e MemberEdit) bool { return len(e.DropRoutes) > 0 }) {
+		for _, e := range slices.Concat(asked.Edit, d.Forward(asked).Edit) {
+			for _, hosts := range e.DropRoutes {
+				if !e.retires() {
+					step.dropped[Route{Gateway: e.Key, Hosts: hosts}] = true
+				}
+			}
+		}
+	}
+	return step.follow
+}
+
+func (st subnetStep) follow() {
+	unmoved := slices.Equal(st.routers, st.routersBefore) && slices.EqualFunc(st.Closed(), st.closedBefore, Vacancy.Same)
+	if unmoved && len(st.dropped) == 0 {
+		return
+	}
+	before := map[Route]holding{}
+	for _, h := range holdings(st.routersBefore, st.closedBefore) {
+		before[h.Route()] = h
+	}
+	for _, v := range st.closedBefore {
+		if st.Has(v.Gateway) && st.releases(v.Route()) {
+			st.setReleased(v.Gateway, v.Subnet)
+		}
+	}
+	now := holdings(st.routers, st.Closed())
+	next := map[Route]*Subnet{}
+	for _, h := range now {
+		next[h.Route()] = &Subnet{Hosts: h.Subnet, Gateway: h.Gateway, State: h.state}
+	}
+	var all, left []Subnet
+	for _, s := range st.Subnets() {
+		_, wasHeld := before[s.Route()]
+		switch stays := next[s.Route()]; {
+		case s.State == Untraced && !wasHeld && st.releases(s.Route()):
+		case s.State == Untraced:
+			all = append(all, s)
+		case stays != nil:
+			stays.inherit(s)
+		default:
+			left = append(left, s)
+		}
+	}
+	for _, s := range left {
+		was := before[s.Route()].Vacancy
+		heirs := st.heirs(was, now)
+		if len(heirs) == 0 && st.mustClose(s) {
+			st.setVacancy(was)
+			s.State = Closed
+			all = append(all, s)
+		}
+		for _, heir := range heirs {
+			if next[heir.Route()].inherit(s) { // only one can keep the id
+				s.Hosts = netip.Prefix{}
+			}
+		}
+	}
+	for _, h := range now {
+		s := next[h.Route()]
+		if s.ID == 0 {
+			s.ID = st.newSubnet(h.Route(), h.state).ID
+		}
+		all = append(all, *s)
+	}
+	slices.SortFunc(all, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
+	st.settings.Subnets = withoutSettled(all)
+}
+
+// releases reports whether the change takes a route away, and gives none of its numbers to anyone.
+func (st subnetStep) releases(route Route) bool {
+	return st.dropped[route] && !st.given.OverlapsPrefix(route.Hosts)
+}
+
+// releasesPart reports whether the change takes a route away, and leaves some of its numbers to nobody.
+func (st subnetStep) releasesPart(route Route) bool {
+	return st.dropped[route] && !st.given.ContainsPrefix(route.Hosts)
+}
+
+// mustClose reports whether a subnet with no heir stays guarded. No device has seen one that this entry began.
+func (st subnetStep) mustClose(s Subnet) bool {
+	known := st.parent.Format() < SubnetFormat || slices.Min(s.IDs()) <= st.parent.LastSubnet()
+	return known && !st.releasesPart(s.Route())
+}
+
+// heirs returns the holdings that have the machines of a subnet which has left its gateway: those with its numbers, in its networks.
+func (st subnetStep) heirs(was Vacancy, now []holding) []holding {
+	if st.releases(was.Route()) {
+		return nil
+	}
+	gateway, _ := st.Place(was.Gateway)
+	site := Member{Networks: slices.Concat(was.Networks, gateway.Networks)}
+	heirs := lists.Filter(now, func(h holding) bool { return h.Subnet.Overlaps(was.Subnet) && slices.ContainsFunc(h.Networks, site.In) })
+	var b netipx.IPSetBuilder
+	for _, h := range heirs {
+		b.AddPrefix(h.Subnet)
+	}
+	if taken, _ := b.IPSet(); !taken.ContainsPrefix(was.Subnet) && !st.releasesPart(was.Route()) {
+		return nil // the rest of its machines would go unguarded
+	}
+	return heirs
+}
+
+// inherit makes s go on as another subnet, and reports so. If s has an id or other numbers, it absorbs that one instead.
+func (s *Subnet) inherit(from Subnet) (same bool) {
+	if same = s.ID == 0 && s.Hosts == from.Hosts; same {
+		s.ID = from.ID
+	}
+	s.Absorbed = lists.Without(amend(s.Absorbed, nil, from.IDs()), []SubnetID{s.ID})
+	return same
+}
