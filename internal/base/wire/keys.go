@@ -21,6 +21,9 @@ type Key [32]byte
 // A TunnelKey is a WireGuard public key.
 type TunnelKey [32]byte
 
+// TunnelKeyOf returns the public half of a WireGuard key.
+func TunnelKeyOf(private *ecdh.PrivateKey) TunnelKey { return TunnelKey(private.PublicKey().Bytes()) }
+
 // A Sig is an Ed25519 signature.
 type Sig [64]byte
 

@@ -79,7 +79,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
 	defer d.watchSubnets(c)()
 	asked := c
-	c = d.merge(c)
+	c = d.withoutUnlisted(d.merge(c))
 	defer d.reportUnlike(d.pairs, c)
 	for _, edit := range c.Networks {
 		part := NetworkEdit{Name: edit.Name, Range: edit.Range, Rules: edit.Rules}

@@ -23,7 +23,7 @@ func (d *draft) add(m Member) error {
 	case d.Format() >= TreeFormat && d.crowded(m.Key):
 		return fmt.Errorf("%w: %d members' keys begin as this one does; join again with new keys", ErrLimit, maxAlike)
 	}
-	m.StandsBy, m.Shared = wire.Key{}, nil
+	m.StandsBy, m.Shared, m.Dials = wire.Key{}, nil, d.firstDials(m.Via)
 	if err := d.admit(&m); err != nil {
 		return err
 	}
@@ -83,6 +83,9 @@ func (d *draft) edit(edit MemberEdit) error {
 		m.StandsBy = wire.Key{}
 	}
 	m.Via, m.Expires = cmp.Or(edit.Via, m.Via), m.Expires.after(edit.Expires)
+	if edit.Via != (wire.Key{}) {
+		m.Dials = d.firstDials(edit.Via)
+	}
 	m.Owner = edit.ownerAfter(m.Owner)
 	if err := d.admit(&m); err != nil {
 		return err

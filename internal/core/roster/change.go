@@ -149,7 +149,7 @@ type MemberEdit struct {
 	Tag        []string       `cbor:"5,keyasint,omitempty"`
 	DropRoutes []netip.Prefix `cbor:"6,keyasint,omitempty"`
 	AddRoutes  []netip.Prefix `cbor:"7,keyasint,omitempty"`
-	// Via moves a phone to another gateway.
+	// Via moves a phone to a gateway, whose own key its settings are then to name.
 	Via wire.Key `cbor:"8,keyasint,omitzero"`
 	// Expires, unless it is 0, replaces the member's.
 	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`

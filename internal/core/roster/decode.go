@@ -64,6 +64,8 @@ func (d *memberDecoder) decode(record []byte, m *Member) error {
 		case 12:
 			m.Owner = string(r.Text())
 			r.Require(m.Owner != "")
+		case 13:
+			m.Dials = tunnelKeys(r)
 		default:
 			r.Require(false)
 		}
@@ -92,6 +94,15 @@ func (d *memberDecoder) names(r *wire.Reader) []string {
 		}
 	}
 	return list
+}
+
+func tunnelKeys(r *wire.Reader) []wire.TunnelKey {
+	all := make([]wire.TunnelKey, r.Array(len(wire.TunnelKey{})))
+	r.Require(len(all) > 0)
+	for i := range all {
+		r.Bytes(all[i][:])
+	}
+	return all
 }
 
 func addresses(r *wire.Reader) []netip.Addr {

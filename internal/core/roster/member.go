@@ -56,6 +56,9 @@ type Member struct {
 	Shared []netip.Addr `cbor:"11,keyasint,omitempty" json:",omitempty"`
 	// Owner is the person who has the device. No access follows from it.
 	Owner string `cbor:"12,keyasint,omitempty" json:",omitempty"`
+	// Dials holds the gateway keys that a phone's settings may name: that of the gateway behind which it was put, and then
+	// those of that one's heirs. Apply sets it, from PhoneFormat on. It is empty if they are unknown.
+	Dials []wire.TunnelKey `cbor:"13,keyasint,omitempty" json:",omitempty"`
 }
 
 // Phone reports whether m runs only WireGuard, and so has no daemon.

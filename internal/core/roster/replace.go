@@ -137,7 +137,7 @@ func (d *draft) handOn(s succession) {
 	for old, heir := range s.gateways {
 		for _, phone := range d.Phones(old) {
 			moved := *phone
-			moved.Via = heir
+			moved.Via, moved.Dials = heir, d.laterDials(phone.Dials, heir)
 			d.put(phone, &moved)
 		}
 	}

@@ -261,7 +261,6 @@ func (a *app) setCommand() *cobra.Command {
 			subnet, err := parseSubnet(value)
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})
-	phonesUpdatedFlag(addresses)
 	addresses.Flags().StringVar(&network, "network", "", "only for devices whose home is this `NET`work")
 	return family("set", "Propose a quorum, M, lease length, quarantine, panel, address range, DNS suffix or format", "",
 		member("quorum {K|default}", "Propose how many admins a change needs; always a majority", "6",

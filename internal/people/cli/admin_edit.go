@@ -185,7 +185,6 @@ func (a *app) routeCommand() *cobra.Command {
 	}
 	add := member("add", "Propose routing subnets through a gateway, or through its standby", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p })
 	add.Example += "\n  qmesh route add clinic-a-spare 192.168.10.0/24 --standby --key admin1.key"
-	phonesUpdatedFlag(add)
 	add.Flags().BoolVar(&standby, "standby", false, "carry the subnets and phones of their present gateway whenever that fails")
 	add.Flags().StringSliceVar(&addresses, "address", nil, "the LAN `ADDRESS` that moves between the two; repeatable (default: the gateway's present one)")
 	return family("route", "Propose subnet routes, for machines that can run nothing",

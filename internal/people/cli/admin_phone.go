@@ -103,7 +103,7 @@ func (a *app) makePhone(m, gateway *roster.Member, file string, fresh phoneKeys)
 	if err != nil {
 		return err
 	}
-	m.Via, m.Tunnel = gateway.Key, wire.TunnelKey(key.PublicKey().Bytes())
+	m.Via, m.Tunnel = gateway.Key, wire.TunnelKeyOf(key)
 	m.Key = roster.PhoneKey(m.Tunnel)
 	return nil
 }

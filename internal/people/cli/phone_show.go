@@ -38,7 +38,6 @@ type phoneOptions struct {
 func (a *app) phoneShowCommand() *cobra.Command {
 	o := phoneOptions{chosen: map[wire.Key]string{}, hubs: map[wire.Key][]phone.Hub{}}
 	var dir string
-	var subnets []string
 	cmd := &cobra.Command{
 		Use:   "show {FILE... | DEVICE}",
 		Short: "Draw the QR code of an enrolled phone",
@@ -47,7 +46,7 @@ The code holds the phone's private key, as FILE does. Delete FILE after the scan
 One code works on the clinic's Wi-Fi, and through two hubs anywhere else.
 
 Given a phone's name instead, print the settings to change in the app after the
-phone has moved to another gateway, or before a public subnet or range is added.`,
+phone has moved to another gateway.`,
 		Example: `  qmesh phone show clinic-a-phone-3.phone
   qmesh phone show clinic-a-phone-3.phone --text > wg0.conf
   qmesh phone show phones/*.phone --png-dir codes`,
@@ -56,10 +55,6 @@ phone has moved to another gateway, or before a public subnet or range is added.
 			if len(args) > 1 && dir == "" {
 				return usagef("several phones need --png-dir")
 			}
-			named, err := parseSet(subnets, parseSubnet)
-			if err != nil {
-				return err
-			}
 			l, err := daemon.LoadLedger(ctx, svc)
 			if err == nil && dir != "" {
 				err = a.makeDir(dir)
@@ -67,7 +62,7 @@ phone has moved to another gateway, or before a public subnet or range is added.
 			if err != nil {
 				return err
 			}
-			o.Coming = slices.Concat(named, a.comingSubnets(l))
+			o.Coming = a.comingSubnets(l)
 			if len(args) == 1 && dir == "" {
 				return a.showPhone(ctx, svc, l, args[0], o)
 			}
@@ -90,7 +85,6 @@ phone has moved to another gateway, or before a public subnet or range is added.
 	cmd.Flags().BoolVar(&o.noNames, "no-names", false, "send no DNS through the mesh, so the phone cannot resolve the mesh's names")
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "reach the gateway only at the address that it announces to other sites")
 	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out the private addresses that no rule opens yet; the phone sends to those in the clear")
-	cmd.Flags().StringSliceVar(&subnets, "subnet", nil, "also list a public `SUBNET` or range that the mesh is about to get; repeatable")
 	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when neither the gateway nor a hub answers")
 	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
@@ -108,7 +102,7 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 	if device := strings.TrimSuffix(arg, ".phone"); errors.Is(err, fs.ErrNotExist) && policy.Candidates(r, device) != nil {
 		m, err = a.findDevice(r, device)
 	} else if err == nil {
-		m, _ = r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
+		m, _ = r.ByTunnel(wire.TunnelKeyOf(key))
 	}
 	switch {
 	case err != nil:

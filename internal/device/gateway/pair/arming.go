@@ -2,7 +2,6 @@ package pair
 
 import (
 	"crypto/ecdh"
-	"crypto/hpke"
 	"maps"
 	"net/netip"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/device/host/onlink"
 	"qmesh/internal/device/tunnel/envelope"
 )
@@ -38,6 +36,11 @@ type arming struct {
 	mu sync.Mutex
 	place
 	custody custody
+	// dialled are the keys that the log says the phones may dial, and dialsKnown is true if it can say so of every phone.
+	dialled    []wire.TunnelKey
+	dialsKnown bool
+	// dropped are former keys that the disk is to hold no more.
+	dropped []*ecdh.PrivateKey
 	// links are those that the machine has now. recognised is true while they show it to be at home.
 	links      []link
 	recognised bool
@@ -290,71 +293,18 @@ func guess(m members, b Berth) onlink.Guess {
 	return g
 }
 
-func (a *arming) wantsKeys(partner wire.Key) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.keyed != partner
-}
-
-// keysFor notes that this machine serves a gateway's clinic, and returns the keys that it holds for that one, its own first.
-func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.PrivateKey {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	keys := a.phones.GatewayKeys()
-	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
-		a.custody = next
-		a.saver.Save()
-	}
-	return a.custody.heldFor(gateway, keys)
-}
-
-// keyBinding ties sealed keys to one pair.
-func keyBinding(giver, taker wire.Key) []byte {
-	return slices.Concat([]byte("qmesh/phone-keys/1"), giver[:], taker[:])
-}
-
-// sealKeys encrypts keys to the partner. It returns nil if that one's key in the log is no usable one.
-func sealKeys(keys []*ecdh.PrivateKey, m members) []byte {
-	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(m.partner.Tunnel[:])
-	if err != nil {
-		return nil
-	}
-	sealed, _ := hpke.Seal(public, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.self.Key, m.partner.Key), []byte(store.FormatKeys(keys...)))
-	return sealed
-}
-
-// takeKeys ignores what it cannot open, and so the next query asks again.
-func (a *arming) takeKeys(sealed []byte, m members) {
-	private, err := hpke.NewDHKEMPrivateKey(a.phones.GatewayKeys()[0])
-	if err != nil {
-		return
-	}
-	text, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.partner.Key, m.self.Key), sealed)
-	if err != nil {
-		return
-	}
-	keys, err := store.ParseKeys(string(text))
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if err == nil && a.keyed != m.partner.Key {
-		a.keyed = m.partner.Key
-		a.phones.AddGatewayKeys(keys)
-		a.saver.Save()
-	}
-}
-
 // save writes what holds when its turn comes.
 func (a *arming) save() error {
 	if a.dir == "" {
 		return nil
 	}
 	a.mu.Lock()
-	p, custody, former := a.place, a.custody, a.phones.GatewayKeys()[1:]
+	p, custody, dropped, former := a.place, a.custody, a.dropped, a.phones.GatewayKeys()[1:]
 	a.mu.Unlock()
 	if err := custody.save(a.dir); err != nil {
 		return err
 	}
-	if err := saveKeys(a.dir, former); err != nil {
+	if err := saveKeys(a.dir, former, dropped); err != nil {
 		return err
 	}
 	return p.save(a.dir)

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
 
@@ -44,15 +44,19 @@ func (c clinic) became(now clinic, r *roster.Roster) bool {
 
 // A custody says for which clinic this machine holds each of its former keys, by the public key. It is immutable.
 // A machine that is reused passes on no key of another clinic, whose phones may still trust that.
+// It serves only where some phone was enrolled before roster.PhoneFormat, so that the log cannot say which keys are needed.
 type custody map[string]clinic
 
 func publicHex(key *ecdh.PrivateKey) string { return hex.EncodeToString(key.PublicKey().Bytes()) }
 
-// at returns the custody once the machine serves a clinic. A key that is new to it is that clinic's.
+// at returns the custody once the machine serves a clinic. A key that is new to it is that clinic's, unless the log says otherwise.
 func (c custody) at(here clinic, r *roster.Roster, former []*ecdh.PrivateKey) custody {
 	next := custody{}
 	for _, key := range former {
 		owner, known := c[publicHex(key)]
+		if !known {
+			owner, known = dialling(r, key)
+		}
 		if !known || owner.became(here, r) {
 			owner = here
 		}
@@ -61,10 +65,21 @@ func (c custody) at(here clinic, r *roster.Roster, former []*ecdh.PrivateKey) cu
 	return next
 }
 
-// heldFor leaves out the keys of other clinics than a gateway's.
-func (c custody) heldFor(gateway *roster.Member, keys []*ecdh.PrivateKey) []*ecdh.PrivateKey {
-	return lists.Filter(keys, func(key *ecdh.PrivateKey) bool {
-		owner, known := c[publicHex(key)]
-		return !known || owner.Home == gateway.Networks[0]
-	})
+// dialling finds the clinic of a phone that the log says may dial a key.
+func dialling(r *roster.Roster, key *ecdh.PrivateKey) (clinic, bool) {
+	if r.Format() < roster.PhoneFormat {
+		return clinic{}, false
+	}
+	for _, phone := range r.AllPhones() {
+		if gateway, ok := r.Member(phone.Via); ok && slices.Contains(phone.Dials, wire.TunnelKeyOf(key)) {
+			return clinicOf(r, gateway), true
+		}
+	}
+	return clinic{}, false
+}
+
+// heldFor reports whether a key is of no other clinic than a gateway's.
+func (c custody) heldFor(gateway *roster.Member, key *ecdh.PrivateKey) bool {
+	owner, known := c[publicHex(key)]
+	return !known || owner.Home == gateway.Networks[0]
 }

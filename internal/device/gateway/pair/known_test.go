@@ -11,7 +11,8 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-func TestKnownIssueAPairIsNotReadyAfterItsGatewaysEighthReplacement(t *testing.T) {
+// This passes while the bug shows. An older log cannot say which of the keys no phone dials.
+func TestKnownIssueAPairIsNotReadyAfterItsGatewaysEighthReplacementInAnOlderLog(t *testing.T) {
 	dir := t.TempDir()
 	makeState(t, dir)
 	w := onDisk(t, dir)

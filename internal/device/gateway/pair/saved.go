@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"crypto/ecdh"
 	"encoding/json"
 	"path/filepath"
 
@@ -89,12 +88,4 @@ func (c custody) save(dir string) error {
 	}
 	data, _ := json.Marshal(c) // it never fails for these types
 	return store.WriteFile(filepath.Join(dir, custodyFile), data)
-}
-
-func saveKeys(dir string, former []*ecdh.PrivateKey) error {
-	saved, err := store.LoadFormerKeys(dir)
-	if err == nil && len(saved) < len(former) {
-		return store.SaveFormerKeys(dir, former)
-	}
-	return err
 }

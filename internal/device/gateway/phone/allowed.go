@@ -55,28 +55,8 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 		needed = addressesOf(o.endpoints()[1:])
 	}
 	outside, _ := netip.ParseAddr(o.DNS) // there may be none
-	t.blocks = without(privateBlocks, append(slices.Clip(needed), outside.Unmap()))
+	t.blocks = without(roster.PrivateBlocks, append(slices.Clip(needed), outside.Unmap()))
 	return t
-}
-
-// Unlisted returns a change's subnets and ranges that the settings made from r leave outside the tunnel.
-func Unlisted(r *roster.Roster, c roster.Change) []netip.Prefix {
-	var added []netip.Prefix
-	for _, m := range c.Add {
-		added = append(added, m.Routes...)
-	}
-	for _, e := range c.Edit {
-		added = append(added, e.AddRoutes...)
-	}
-	for _, e := range c.Networks {
-		added = append(added, e.Range)
-	}
-	var b netipx.IPSetBuilder
-	for _, p := range slices.Concat(privateBlocks, allRanges(r), allSubnets(r)) {
-		b.AddPrefix(p)
-	}
-	listed, _ := b.IPSet() // all are valid
-	return lists.Filter(added, func(p netip.Prefix) bool { return p.IsValid() && !listed.ContainsPrefix(p) })
 }
 
 func allRanges(r *roster.Roster) (ranges []netip.Prefix) {
@@ -119,11 +99,9 @@ func without(prefixes []netip.Prefix, holes []netip.Addr) (parts []netip.Prefix)
 	return parts
 }
 
-var privateBlocks = []netip.Prefix{netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("172.16.0.0/12"), netip.MustParsePrefix("10.0.0.0/8")}
-
 // blockOf returns the private block that holds a subnet, or else the subnet.
 func blockOf(subnet netip.Prefix) netip.Prefix {
-	for _, block := range privateBlocks {
+	for _, block := range roster.PrivateBlocks {
 		if block.Contains(subnet.Addr()) && block.Bits() < subnet.Bits() {
 			return block
 		}

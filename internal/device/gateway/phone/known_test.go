@@ -14,11 +14,3 @@ func TestKnownIssueAWiFisRouteWinsOverALaterSubnet(t *testing.T) {
 		t.Errorf("the bug is gone, or %v", err)
 	}
 }
-
-// This is expected to fail: it passes while the bug shows. These settings are made at a site that has not heard of the route.
-func TestKnownIssueALaterPublicSubnetIsOutsideTheTunnel(t *testing.T) {
-	text, err := config(ruledOut(t, "home").Head.Roster, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "192.168.1.2:41820"})
-	if err != nil || tunnels(text, "192.0.2.9") {
-		t.Errorf("the bug is gone, or %v", err)
-	}
-}

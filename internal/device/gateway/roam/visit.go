@@ -74,7 +74,7 @@ func (s *Server) allPeers() []*peer {
 	defer s.mu.Unlock()
 	for _, key := range keys[min(len(keys), len(s.peers)/2):] {
 		for _, side := range []Side{Inside, Outside} {
-			s.peers = append(s.peers, &peer{wg.NewAlias(key, side.Key(wire.TunnelKey(key.PublicKey().Bytes()))), side})
+			s.peers = append(s.peers, &peer{wg.NewAlias(key, side.Key(wire.TunnelKeyOf(key))), side})
 		}
 	}
 	return s.peers

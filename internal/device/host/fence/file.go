@@ -40,8 +40,9 @@ type State struct {
 type Endpoint struct {
 	Via  wire.Key       `json:"via,omitzero"`
 	Addr netip.AddrPort `json:"addr"`
-	// Identity counts the gateway's former keys up to the one that the phone knows.
-	Identity int `json:"identity,omitempty"`
+	// Dials is the gateway key that the phone knows. Releases up to 66a9f5b0 saved only Identity, its place among the gateway's keys.
+	Dials    wire.TunnelKey `json:"dials,omitzero"`
+	Identity int            `json:"identity,omitempty"`
 }
 
 // Load returns the fence that the daemon last saved in a state directory. A device that has

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/ecdh"
 	"maps"
 	"slices"
 	"sync"
@@ -20,7 +21,8 @@ type endpoints struct {
 
 func (p *Peer) saveEndpoint(at packet.Remote) {
 	t := p.table
-	w, now := &t.endpoints, fence.Endpoint{Via: at.Key, Addr: at.Addr, Identity: slices.Index(t.identities(), p.identity)}
+	i := slices.Index(t.identities(), p.identity)
+	w, now := &t.endpoints, fence.Endpoint{Via: at.Key, Addr: at.Addr, Dials: wire.TunnelKeyOf(t.GatewayKeys()[i]), Identity: i}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.phones[p.key] != now {
@@ -35,7 +37,11 @@ func (p *Peer) restoreEndpoint() {
 	w := &t.endpoints
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if last, ok := w.phones[p.key]; ok && last.Identity >= 0 && last.Identity < len(t.identities()) {
+	last, ok := w.phones[p.key]
+	if last.Dials != (wire.TunnelKey{}) { // a pair drops the keys that no phone dials, which moves the others
+		last.Identity = slices.IndexFunc(t.GatewayKeys(), func(key *ecdh.PrivateKey) bool { return wire.TunnelKeyOf(key) == last.Dials })
+	}
+	if ok && last.Identity >= 0 && last.Identity < len(t.identities()) {
 		p.identity = t.identities()[last.Identity]
 		p.remote.Store(&packet.Remote{Key: last.Via, Addr: last.Addr})
 	}

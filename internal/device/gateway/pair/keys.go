@@ -1,0 +1,115 @@
+package pair
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// The members of a pair give each other the keys that their phones dial, and keep no others.
+
+// among returns those of some keys whose public halves are wanted, in that order and as many as fit.
+func among(keys []*ecdh.PrivateKey, wanted []wire.TunnelKey, room int) (found []*ecdh.PrivateKey) {
+	for _, public := range wanted {
+		i := slices.IndexFunc(keys, func(key *ecdh.PrivateKey) bool { return wire.TunnelKeyOf(key) == public })
+		if i >= 0 && len(found) < room && !slices.Contains(found, keys[i]) {
+			found = append(found, keys[i])
+		}
+	}
+	return found
+}
+
+func (a *arming) wantsKeys(partner wire.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.keyed != partner
+}
+
+// keysFor notes that this machine serves a gateway's phones, and returns the keys that it holds for them, its own first.
+func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.PrivateKey {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	keys := a.phones.GatewayKeys()
+	dialled, complete := r.DialledKeys(gateway.Key)
+	if a.dialled, a.dialsKnown = dialled, complete; complete {
+		return among(keys, slices.Insert(slices.Clip(dialled), 0, wire.TunnelKeyOf(keys[0])), store.MaxFormerKeys)
+	}
+	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
+		a.custody = next
+		a.saver.Save()
+	}
+	return lists.Filter(keys, func(key *ecdh.PrivateKey) bool {
+		return slices.Contains(dialled, wire.TunnelKeyOf(key)) || a.custody.heldFor(gateway, key)
+	})
+}
+
+// keyBinding ties sealed keys to one pair.
+func keyBinding(giver, taker wire.Key) []byte {
+	return slices.Concat([]byte("qmesh/phone-keys/1"), giver[:], taker[:])
+}
+
+// sealKeys encrypts keys to the partner. It returns nil if that one's key in the log is no usable one.
+func sealKeys(keys []*ecdh.PrivateKey, m members) []byte {
+	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(m.partner.Tunnel[:])
+	if err != nil {
+		return nil
+	}
+	sealed, _ := hpke.Seal(public, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.self.Key, m.partner.Key), []byte(store.FormatKeys(keys...)))
+	return sealed
+}
+
+// takeKeys ignores what it cannot open, and so the next query asks again.
+func (a *arming) takeKeys(sealed []byte, m members) {
+	private, err := hpke.NewDHKEMPrivateKey(a.phones.GatewayKeys()[0])
+	if err != nil {
+		return
+	}
+	text, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), keyBinding(m.partner.Key, m.self.Key), sealed)
+	if err != nil {
+		return
+	}
+	keys, err := store.ParseKeys(string(text))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil && a.keyed != m.partner.Key {
+		a.keyed = m.partner.Key
+		a.phones.AddGatewayKeys(keys)
+		a.keepOnly(keys)
+		a.saver.Save()
+	}
+}
+
+// keepOnly gives up the keys that the partner has not given and no phone dials, such as another clinic's. Until a partner
+// has answered none is given up, since this machine's log may be too old to name its phones.
+func (a *arming) keepOnly(given []*ecdh.PrivateKey) {
+	if !a.dialsKnown {
+		return
+	}
+	var needed []wire.TunnelKey
+	for _, key := range given {
+		needed = append(needed, wire.TunnelKeyOf(key))
+	}
+	former := a.phones.GatewayKeys()[1:]
+	a.dropped = without(former, among(former, append(needed, a.dialled...), store.MaxFormerKeys))
+}
+
+func without(keys, others []*ecdh.PrivateKey) []*ecdh.PrivateKey {
+	return lists.Filter(keys, func(key *ecdh.PrivateKey) bool {
+		return !slices.ContainsFunc(others, func(other *ecdh.PrivateKey) bool { return other.Equal(key) })
+	})
+}
+
+// saveKeys amends the keys on disk, to which 'qmesh phone restore' may have added meanwhile.
+func saveKeys(dir string, former, dropped []*ecdh.PrivateKey) error {
+	saved, err := store.LoadFormerKeys(dir)
+	if next := without(slices.Concat(saved, without(former, saved)), dropped); err == nil && !slices.Equal(next, saved) {
+		return store.SaveFormerKeys(dir, next)
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package pair
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+func (w *world) enrolPhone(id byte, gateway *node) {
+	home, _ := gateway.view.Member(gateway.view.Self)
+	tunnel := wire.TunnelKey{id}
+	w.change(roster.Change{Add: []roster.Member{{Key: roster.PhoneKey(tunnel), Tunnel: tunnel, Name: fmt.Sprint("phone-", id), Networks: home.Networks, Via: home.Key}}})
+}
+
+// savedKeys returns the standby's former keys, as its next start will find them.
+func (w *world) savedKeys() []*ecdh.PrivateKey {
+	w.t.Helper()
+	if err := w.spare.seat.arming.saver.Flush(time.Minute); err != nil {
+		w.t.Fatal(err)
+	}
+	saved, err := store.LoadFormerKeys(w.spare.dir)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return saved
+}
+
+func TestAStandbyIsReadyAfterAnyNumberOfReplacements(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.change(roster.Change{Format: roster.PhoneFormat})
+	w.enrolPhone(9, w.first)
+	first, _ := w.first.view.Member(w.first.view.Self)
+	dialled, gateway := w.first.keys[0], first.Key
+	w.edit(roster.MemberEdit{Key: w.spare.view.Self, DropRoutes: first.Routes})
+	for i := range 2 * store.MaxFormerKeys {
+		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
+		heir := roster.Member{Key: wire.Key{1, byte(i + 1)}, Tunnel: wire.TunnelKeyOf(key), Name: fmt.Sprint("heir-", i)}
+		w.change(roster.Change{Remove: []wire.Key{gateway}, Add: []roster.Member{heir}, Replaces: gateway})
+		gateway, w.first.keys = heir.Key, append([]*ecdh.PrivateKey{key}, w.first.keys...)
+	}
+	w.first.view.Self = gateway
+	w.boot(w.first)
+	w.edit(roster.MemberEdit{Key: w.spare.view.Self, AddRoutes: first.Routes, Standby: &roster.Pairing{Gateway: gateway, Shared: first.Shared}})
+	w.run(time.Minute)
+	if lacking := without([]*ecdh.PrivateKey{dialled, w.first.keys[0]}, w.savedKeys()); len(lacking) > 0 || !w.spare.seat.Report().Ready {
+		t.Errorf("the standby lacks %d keys, and is ready: %t", len(lacking), w.spare.seat.Report().Ready)
+	}
+}
+
+// Nothing on the standby's disk says whose its keys are. Its new clinic's phone is from before the switch, or from after.
+func TestAReusedStandbyNeitherPassesOnNorKeepsAnotherClinicsKey(t *testing.T) {
+	for _, older := range []bool{false, true} {
+		dir := t.TempDir()
+		makeState(t, dir)
+		w := onDisk(t, dir)
+		first, _ := w.first.view.Member(w.first.view.Self)
+		spare, far, removed := w.spare.view.Self, w.far.view.Self, w.first.keys[0]
+		w.edit(roster.MemberEdit{Key: far, Leave: first.Networks, Join: []string{"other"}, AddRoutes: first.Routes})
+		if older {
+			w.enrolPhone(8, w.far)
+		}
+		w.change(roster.Change{Format: roster.PhoneFormat})
+		w.enrolPhone(9, w.first)
+		w.edit(roster.MemberEdit{Key: spare, DropRoutes: first.Routes})
+		w.change(roster.Change{Remove: []wire.Key{first.Key}, Add: []roster.Member{{Key: wire.Key{7}, Tunnel: wire.TunnelKey{7}, Name: "heir"}}, Replaces: first.Key})
+		w.savedKeys()
+		if err := os.Remove(filepath.Join(dir, custodyFile)); err != nil {
+			t.Fatal(err)
+		}
+		w.powerCut()
+		w.edit(roster.MemberEdit{Key: spare, Leave: first.Networks, Join: []string{"other"}})
+		w.edit(roster.MemberEdit{Key: spare, AddRoutes: first.Routes, Standby: &roster.Pairing{Gateway: far, Shared: first.Shared}})
+		for end := w.now + time.Minute; w.now < end; w.now += tickEvery {
+			w.contend(w.far, w.spare)
+			w.contend(w.spare, w.far)
+		}
+		if w.far.has(removed) || !w.spare.has(w.far.keys[0]) {
+			t.Errorf("older: %t: the new partner has the other clinic's key: %t", older, w.far.has(removed))
+		}
+		if others := without(w.savedKeys(), w.far.keys[:1]); !older && len(others) > 0 {
+			t.Errorf("the standby keeps %d keys that its phones do not dial", len(others))
+		}
+	}
+}
