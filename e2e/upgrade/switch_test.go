@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"qmesh/e2e/rig"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/builds"
@@ -22,12 +21,10 @@ import (
 
 // One site is dark from before the upgrade until after the switch, and comes back on the previous release.
 func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
-	atEachSwitch(t, switchWithASiteDark)
-}
-
-func switchWithASiteDark(t *testing.T, release builds.Release) {
+	release := builds.Previous
 	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 5, devices: 3}],
-		traffic: [{kind: probes, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"]}]}`)
+		traffic: [{kind: probes, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"]},
+			{kind: requests, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"], flows: 12}]}`)
 	const desk, darkDesk, stolen, patience = "clinic1-1", "clinic5-1", "clinic1-2", time.Minute
 	dark, lit := l.Select("clinic5"), l.Select("all", "!clinic5")
 	upgrade := func(devices ...string) {
@@ -46,9 +43,10 @@ func switchWithASiteDark(t *testing.T, release builds.Release) {
 		})
 	}
 
-	// The previous release's tools leave one change waiting at the dark site, and two at head office.
+	// The previous release's tools leave two changes waiting at the dark site, and two at head office.
 	l.Fault(scenario.Partition, "clinic5")
 	fromTheDark := l.Sign("admin5", darkDesk, "edit", darkDesk, "--tag", "dark")
+	l.Sign("admin5", darkDesk, "route", "add", "clinic5-gateway", "192.168.5.0/24")
 	ahead := l.Sign("admin1", desk, "edit", desk, "--tag", "ahead")
 	l.Sign("admin2", desk, "approve", ahead)
 	passed := l.Sign("admin4", desk, "edit", desk, "--tag", "passed")
@@ -80,21 +78,19 @@ func switchWithASiteDark(t *testing.T, release builds.Release) {
 	}
 	for _, at := range []string{desk, darkDesk} {
 		l.Wait("every change has landed at "+at, patience, func() bool { return tagged(at, "ahead") && tagged(at, "passed") && tagged(at, "dark") })
+		l.Wait("the dark site's route has landed at "+at, patience, func() bool { return strings.Contains(l.Run(at, "devices"), "192.168.5.0/24") })
 		if audit := l.Run(at, "log", "--csv"); !regexp.MustCompile(`,admin1 .*admin4 admin5,.*as passed`).MatchString(audit) {
 			t.Errorf("%s does not name the approvers:\n%s", at, audit)
 		}
 	}
 	l.Settle()
 	l.Run("clinic5-gateway", "log", "verify")
-	l.Finish(check.OneChain, check.NeverLost, check.Quorum, check.CutOff, check.MembersOnly, check.Tunnels, check.Resume)
+	l.Finish(check.OneChain, check.NeverLost, check.Quorum, check.CutOff, check.MembersOnly, check.Tunnels, check.Resume, check.Integrity)
 }
 
 // A desk or a tool may be the last thing to be upgraded, and a theft does not wait for that.
 func TestThePreviousToolRemovesADeviceWhileTheSwitchWaits(t *testing.T) {
-	atEachSwitch(t, removeWhileTheSwitchWaits)
-}
-
-func removeWhileTheSwitchWaits(t *testing.T, release builds.Release) {
+	release := builds.Previous
 	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 4, devices: 2}]}`)
 	const desk, lateDesk, stolen, patience = "clinic1-1", "clinic2-1", "clinic3-1", time.Minute
 	l.Install("", "all")
@@ -109,23 +105,12 @@ func removeWhileTheSwitchWaits(t *testing.T, release builds.Release) {
 	l.Sign("admin5", lateDesk, "remove", stolen)
 	l.WaitStatus("the thief is cut off", patience, func(s api.Status) bool { return slices.Contains(s.Barred, stolen) }, "all", "!"+stolen)
 
-	approvers := []string{"admin2", "admin3", "admin1"}
-	if release.Format >= chain.ApprovalFormat { // the first votes for the decided removal, since the switch is not yet decided
-		approvers = append(approvers, "admin2")
-	}
-	for _, admin := range approvers {
+	for _, admin := range []string{"admin2", "admin3", "admin1", "admin2"} { // the first votes for the decided removal, since the switch is not yet decided
 		l.Sign(admin, desk, "approve", id)
 	}
 	l.Wait("the log is switched", patience, func() bool { return strings.Contains(l.Run(desk, "log", "--json"), id) })
 	l.Install("", lateDesk)
 	l.Finish(check.OneChain, check.NeverLost, check.CutOff, check.MembersOnly)
-}
-
-// atEachSwitch runs a test with the last release before each of the later formats.
-func atEachSwitch(t *testing.T, test func(*testing.T, builds.Release)) {
-	for _, release := range []builds.Release{builds.Fifth} {
-		t.Run(release.Commit, func(t *testing.T) { test(t, release) })
-	}
 }
 
 func proposeTheSwitch(l *labtest.Lab, desk string, format uint64) (id string) {
