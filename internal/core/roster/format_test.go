@@ -17,7 +17,7 @@ func TestEveryLaterFieldNeedsItsFormat(t *testing.T) {
 				continue
 			}
 			fill(v.Field(i))
-			if got, want := formatOf(v), 1+countTrue(cborKey(f) > last[0], cborKey(f) > last[1], cborKey(f) > last[2], cborKey(f) > last[3]); got != uint64(want) {
+			if got, want := formatOf(v), 1+countTrue(cborKey(f) > last[0], cborKey(f) > last[1], cborKey(f) > last[2], cborKey(f) > last[3], cborKey(f) > last[4]); got != uint64(want) {
 				t.Errorf("%s.%s needs format %d, want %d", kind.Name(), f.Name, got, want)
 			}
 			if tag := f.Tag.Get("cbor"); cborKey(f) > last[0] && !omits.MatchString(tag) {
