@@ -1,0 +1,59 @@
+# Format 6: recording what devices guessed
+
+## The problem
+
+Five known issues had one cause. A device needed a fact that the log did not hold, and guessed it.
+
+- **Was this subnet released, or moved?** The roster marked a route `Released` both at a handover and at a release. A laptop that had been off followed the last 256 precedents and the aliases to tell which. Two fixes had each made that guess longer, and a tester broke it again with a gateway that was lent to another clinic: 30 packets left in the clear. With the story reversed, the laptop lost its own LAN.
+- **Whose key is this?** A pair passed on every gateway key that it held, unless a file on its own disk said that most of that key's phones were elsewhere. It could drop none, so after eight replacements a standby was never ready.
+- **Do the phones list these addresses?** An admin swore to it with `--phones-updated`, and nothing could check.
+
+Format 6 adds those facts, and changes no rule of voting.
+
+## Subnets
+
+Each route and closed subnet has a row with an id. One function, `subnetStep.follow`, compares the routes before and after each change. A subnet that has left its gateway passes to the routes that have its numbers in its networks. If there are none it is closed, unless the change asked for its release. A released id is simply absent, so the table does not grow with history.
+
+| option | why not |
+|---|---|
+| Keep guarding whatever was once known, with no ids | It is safe, and is what older logs now get. But every computer at a clinic then loses its LAN at `route remove`, until someone runs `qmesh local subnet` on it. |
+| Carry the id along in each of `replace`, `promote`, `demote`, `takeBack` and `edit` | Five places must agree, and a sixth (a route that loses its alias) was found only while reading. One comparison after the change covers them all. |
+| One id to a route, with no `Absorbed` | A /24 that is handed to a /23 has a new route and the same machines. |
+| Compare once for each entry | A release at one gateway and a new route at another, in one entry, would pass for a handover. |
+
+### What the switch can say
+
+A device that knew its subnets before the switch has no ids. The switch records the route that each id began with, so a device can look its own up however long it was off.
+A route that was given up earlier is harder. If no gateway has any of its numbers, it cannot have been handed over, so the switch releases it, and the prompt lists it. Otherwise it is **untraced**. Devices that knew it go on guarding it until the admins run `route remove` again, or the last subnet with those numbers is released.
+
+- **Not built: replaying the history at the switch.** It would trace every subnet, but the approvers would have to trust or repeat the replay, and the history may be lost.
+- **A wrong guess: forgetting an untraced subnet once its network has a route for the same numbers.** That saves a second `route remove` after a gateway's replacement. But the first subnet may have moved to another network, and releasing the second would then unguard it. The device now remembers both.
+- **What no switch can tell.** A gateway hands a subnet on, is given the same numbers at another clinic, and is removed, all before the switch. The roster then holds only the second subnet. A laptop that was off throughout stops guarding the first when the second is released.
+
+### What the property test found
+
+`TestAfterAnyHistory…` plays random routes, handovers, moves, pairs, removals and replacements, which land out of order, and switches at a random point. It follows each /24 by what the changes were meant to do. Against the first version it found:
+
+| seed | fault | fix |
+|---|---|---|
+| 554 | Format 5 infers that a subnet was handed to a removed gateway from that gateway's place. A later edit of the place emptied its networks, and every device unguarded the subnet. | Format 6 records the closed subnet when the route is given, and infers nothing. |
+| 712 | Only a route with exactly the same numbers inherited. When it was released, a narrower one still had the machines. | Every overlapping route inherits. |
+
+Two more failures were the test's own: it did not know that a /23 can pass to two /24s, or that a removed gateway's networks can be edited. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
+
+## The keys that a phone dials
+
+A phone's record lists the key of the gateway that it was put behind, and then those of that gateway's heirs, up to eight. A pair passes on only those. Once its partner has answered, it deletes the rest from its disk.
+
+| option | why not |
+|---|---|
+| One key in the record | `phone show` prints the present gateway's key, as it must after a theft. The record would then be wrong, and the phone would fail at the second takeover. |
+| One key, and `phone show` refuses until the admins have recorded the new one | A clinic that lost its gateway with no backup would wait for a second quorum before any phone worked. |
+| The gateway notes the key that each phone uses | It knows nothing of a phone that is switched off. |
+| Delete keys as soon as the log names no phone for them | A machine that is restored with an old log would destroy the only copy. |
+
+The switch cannot say what an earlier phone dials, since the roster keeps no removed gateway's WireGuard key. So `pair-keys` stays for a clinic that has such a phone, and `edit --via` ends that.
+
+## Public subnets
+
+The app's list of addresses is fixed, so the log itself now takes no subnet or range outside the private blocks while any phone is enrolled. A tool's check alone missed a phone that was enrolled while the route waited. The cost is that a mesh with phones cannot take on a LAN with public numbers. Listing the whole internet in the settings would allow it, but the gateway would then carry all of a phone's traffic.
