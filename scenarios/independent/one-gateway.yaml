@@ -20,7 +20,9 @@ steps:
   - {at: 19s, do: remove, on: clinic-5}
   - {at: 23s, do: old-disk, on: [clinic-gateway, clinic-2], for: 4s}
   - {at: 25s, do: add, on: clinic-7}
+  - {at: 31s, do: approve} # which answers the restored voucher
   - {at: 38s, do: empty-disk, on: clinic-gateway, for: 4s}
   - {at: 40s, do: add, on: clinic-8}
+  - {at: 46s, do: approve}
 duration: 76s
 expect: [one-chain, never-lost, members-only, cut-off, resume, tunnels]

@@ -17,6 +17,3 @@ func Born(string) time.Time { return time.Time{} }
 func keepsID(string) bool { return false }
 
 func onOverlay(string) bool { return false }
-
-// Changed returns zero on this system.
-func Changed(...string) time.Time { return time.Time{} }

@@ -48,14 +48,3 @@ func onOverlay(name string) bool {
 	var s unix.Statfs_t
 	return unix.Statfs(name, &s) == nil && s.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
-
-// Changed returns when the last of some files was written, moved or put in place, or zero if the system does not say. No program can set that.
-func Changed(names ...string) (last time.Time) {
-	for _, name := range names {
-		var s unix.Stat_t
-		if unix.Stat(name, &s) == nil && time.Unix(s.Ctim.Unix()).After(last) {
-			last = time.Unix(s.Ctim.Unix())
-		}
-	}
-	return last
-}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,11 +9,12 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
-func TestAReseatByRecoveredKeysProvesNothing(t *testing.T) {
+func TestAReseatProvesAVoucherOnlyWithEnoughSoundAnswers(t *testing.T) {
 	o := chaintest.New(chaintest.Spec{Admins: 5, Devices: chaintest.Clinics(1, 2), Cheap: true})
 	l, records := o.Ledger(), make([]signer.Record, 4)
 	for turn := range 3 * len(records) {
@@ -29,16 +29,14 @@ func TestAReseatByRecoveredKeysProvesNothing(t *testing.T) {
 		result, _ := s.Sign(signer.Options{})
 		_, _ = l.Add(result.Bundle)
 	}
-	for recovered, want := range []int{1, 1, 0} {
-		v := vouching{r: &Replica{ledger: l, restoration: restoration{forgot: lists.Map(o.Admins[:recovered], wire.Signer.Public)}}}
-		if got := len(v.endorsing(func(chain.Vote) bool { return true })); got != want {
-			t.Errorf("with %d recovered keys, %d entries endorse the log", recovered, got)
+	for recovered, want := range []bool{true, true, false} {
+		var answers []*challenge.Answer
+		for i, admin := range o.Admins[:len(records)] {
+			answers = append(answers, &challenge.Answer{Admin: admin.Public(), Testimony: challenge.Testimony{Recovered: i < recovered}})
 		}
-	}
-	confirmation := *l.Nodes()[slices.IndexFunc(l.Nodes(), func(n *chain.Node) bool { return n.Header.Confirms() })]
-	confirmation.Votes = lists.Map(o.Admins[2:], func(admin wire.Signer) chain.Vote { return chain.Vote{Admin: admin.Public()} })
-	if (doubts{forgot: lists.Map(o.Admins[:2], wire.Signer.Public)}).rememberedBy(&confirmation) {
-		t.Error("sound keys that only confirm make up for recovered keys that agreed")
+		if got := newDoubts(l, answers).vouchedFor() != nil; got != want {
+			t.Errorf("with %d recovered keys, proven is %t", recovered, got)
+		}
 	}
 }
 
@@ -54,7 +52,10 @@ func TestAnEntryThatTheLogHasPassedIsNotInDoubt(t *testing.T) {
 			t.Fatalf("the passed entry is not held: %v", err)
 		}
 	}
-	if v := (vouching{r: &Replica{ledger: l}}); len(v.doubts(noVote).held) > 0 {
+	forgetful := func(admin wire.Signer) *challenge.Answer {
+		return &challenge.Answer{Admin: admin.Public(), Testimony: challenge.Testimony{Recovered: true}}
+	}
+	if d := newDoubts(l, lists.Map(o.Admins, forgetful)); !d.quorate() || len(d.held) > 0 {
 		t.Error("a rival of an accepted entry may have been sealed")
 	}
 }

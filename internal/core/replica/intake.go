@@ -113,9 +113,6 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	r.lodge(news.Fresh)
 
 	in.note(b, err)
-	if !in.checkpoint { // an export may be of any age
-		r.v.countEndorsements(news)
-	}
 	out, taken := &in.out, count(news.Fresh)+news.Kept
 	if news.Jumped || taken == 0 && r.length() > length {
 		taken++

@@ -48,12 +48,11 @@ type device struct {
 	links            []*device
 	slept, wake      time.Duration
 	// These take effect at the next boot.
-	restored  bool
-	untouched time.Duration
-	barred    []wire.Key
-	machine   clock.Machine
-	witness   replica.Witness
-	arriving  func(wire.Key) (uint64, bool)
+	restored bool
+	barred   []wire.Key
+	machine  clock.Machine
+	witness  replica.Witness
+	arriving func(wire.Key) (uint64, bool)
 
 	// full stops the disk from syncing.
 	full     bool
@@ -102,7 +101,7 @@ func (d *device) open() (*replica.Replica, error) {
 	return replica.Open(replica.Config{
 		Scope: o.Scope, Self: o.Signer(d.name), Exchange: chaintest.Key(o.Spec.Seed, d.name).Exchange(),
 		Disk: d.disk, Rand: rand.NewChaCha8(wire.Digest("test/1", fmt.Sprint(d.name, d.m.now))), Pin: d.pin,
-		Arriving: d.arriving, Machine: d.machine, Witness: d.witness, Barred: d.barred, Untouched: d.untouched,
+		Arriving: d.arriving, Machine: d.machine, Witness: d.witness, Barred: d.barred,
 	}, d.time())
 }
 

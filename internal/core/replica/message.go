@@ -44,6 +44,8 @@ const (
 	KindSlice
 	// KindInterest says whether the sender follows proposals and votes, and whether it needs the receiver to.
 	KindInterest
+	// KindChallenge carries a challenge.Message. A release that does not know it loses nothing else.
+	KindChallenge
 )
 
 // Frame makes a message.

@@ -104,6 +104,8 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 		return decodeFor(r.receiveWithdrawals, from, payload)
 	case KindPass:
 		return decodeFor(r.receivePass, from, payload)
+	case KindChallenge:
+		return decodeFor(r.receiveChallenges, from, payload)
 	case KindVoucher:
 		r.stepAt = r.now.Boot
 		return r.v.receive(r.now, from, payload)

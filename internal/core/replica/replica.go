@@ -44,8 +44,6 @@ type Config struct {
 	Barred []wire.Key
 	// Seq is the last Effects.Seq of a replica that this one replaces.
 	Seq uint64
-	// Untouched is how long a restored or emptied directory had lain unchanged when this replica was opened, if that is known.
-	Untouched time.Duration
 	// KeepMark leaves a restored disk marked, for the daemon that follows a command. Only that can tell the other files.
 	KeepMark bool
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
@@ -128,7 +126,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.reviewLists()
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256
-	if err := openVouching(r, now); err != nil {
+	if err := openVouching(r); err != nil {
 		return nil, err
 	}
 	r.stepAt = now.Boot

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"qmesh/internal/base/store"
-	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
 
@@ -27,22 +26,11 @@ func MarkOutrun(disk store.Reader) store.Batch {
 // A restoration follows a device whose disk bore that mark when it was opened.
 type restoration struct {
 	began, keptVotes, leased, dropped bool
-	// forgot holds the admins whose vote records were lost or restored too.
-	forgot []wire.Key
 }
-
-const forgotKey = "forgot"
 
 func (r *Replica) readRestoration() error {
 	mark, err := r.Get(restoredKey)
 	r.restoration.began, r.restoration.keptVotes = mark != nil, string(mark) == keptVotes
-	if mark == nil {
-		return err
-	}
-	forgot, err := r.Get(forgotKey)
-	if forgot != nil {
-		r.restoration.forgot, err = wire.Decode[[]wire.Key](forgot)
-	}
 	return err
 }
 
@@ -65,7 +53,6 @@ func (r *Replica) dropMark() {
 	if r.restoration.leased && !r.v.unprovenSealer() {
 		r.restoration.dropped = true
 		r.del(restoredKey)
-		r.del(forgotKey)
 	}
 }
 

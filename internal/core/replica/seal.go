@@ -89,9 +89,6 @@ func (v *vouching) receiveReport(from wire.Key, report *seal.Report) error {
 	}
 	switch s := v.seat(report.Set); {
 	case s != nil:
-		if report.Poll != nil {
-			v.r.tellForgot(from)
-		}
 		return s.voucher.Receive(v.r.now.Boot, from, report)
 	case report.Poll == nil:
 	case report.Position < v.r.position():
@@ -107,17 +104,17 @@ func (v *vouching) stepSeats() time.Duration {
 	if err := v.reviewSeats(); err != nil {
 		r.problem(err)
 	}
-	witnesses, endorsed := v.endorsed()
+	proven := v.proven()
 	for _, s := range v.seats {
-		if endorsed {
-			s.voucher.Endorse(witnesses)
+		if proven {
+			s.voucher.Endorse(v.pinned() != nil)
 		}
 		next, err := s.voucher.Step(r.now.Boot)
 		if err = errors.Join(err, s.deliver()); err != nil && wire.Reason(err) != wire.ErrReplayed {
 			r.problem(err)
 		}
 		wake = min(wake, next)
-		if s.voucher.Recovered() && s.set.ID == r.ledger.Head().Vouchers().ID && r.position() >= v.endorsement.parent {
+		if s.voucher.Recovered() && s.set.ID == r.ledger.Head().Vouchers().ID && !v.awaits(v.proof.floor) {
 			v.recovered = true
 		}
 	}
@@ -179,9 +176,9 @@ func (s *seat) Extends(a, b chain.Ref) bool {
 }
 
 func (s *seat) Ballots() (ballots []chain.Ballot) {
-	l := s.r.ledger
+	l, pinned := s.r.ledger, s.r.v.pinned()
 	for _, n := range l.Nodes() {
-		if b, ok := l.Ballot(n); ok && b.Set == s.set.ID && l.MayEcho(n) {
+		if b, ok := l.Ballot(n); ok && b.Set == s.set.ID && l.MayEcho(n) && !rivals(l, n, pinned) {
 			ballots = append(ballots, b)
 		}
 	}

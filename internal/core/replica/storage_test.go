@@ -164,11 +164,11 @@ func TestARestoredVoucherThatLearnsThatItIsAloneWaitsForTheAdmins(t *testing.T) 
 func TestARestoredSoleVoucherResumesOnlyOnTheWordOfTheAdmins(t *testing.T) {
 	for name, word := range map[string]func(m *mesh, g *device, laptops []*device){
 		"admins": func(m *mesh, g *device, _ []*device) {
-			g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
+			g.vouchWith(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
 		},
 		"admins, at a disk that takes no writes": func(m *mesh, g *device, _ []*device) {
 			g.full = true
-			g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
+			g.vouchWith(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -200,7 +200,7 @@ func TestARestoredSoleVoucherThatKnewNoDeviceStillWaitsForThem(t *testing.T) {
 	if g.restore(g.disk.Backup()); m.run(time.Minute, g.leased) {
 		t.Error("it has a lease on nobody's word")
 	}
-	g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
+	g.vouchWith(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
 	m.await("it has a lease", 5*time.Second, g.leased)
 }
 

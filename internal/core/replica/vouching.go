@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/receipt"
@@ -27,8 +28,6 @@ type VoucherMessage struct {
 	Ahead   bool                `cbor:"5,keyasint,omitempty"`
 	Reports *reports.Message    `cbor:"10,keyasint,omitempty"`
 	Request *delegation.Request `cbor:"12,keyasint,omitempty"`
-	// Forgot names the admins who have told a restored sealer that their vote records are old.
-	Forgot []wire.Key `cbor:"13,keyasint,omitempty"`
 }
 
 // Frame returns the message for a peer's Receive.
@@ -43,7 +42,9 @@ type vouching struct {
 	receipts *receipt.Service
 	book     *reports.Book
 	board    *delegation.Board
-	seats    []*seat
+	// challenges holds what restored vouchers ask of the admins.
+	challenges *challenge.Board
+	seats      []*seat
 	// around is nil until the first Survey.
 	around *lease.Surroundings
 	// Until then, anchors holds those of the roster ranked.
@@ -65,15 +66,15 @@ type vouching struct {
 	published view.View
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
 	alone, sealed wire.Hash
-	endorsement   endorsement
+	proof         proof
 	// forks holds, by voucher, how its accepted log differs from this device's.
 	forks    map[wire.Key]error
 	odometer odometer
 	seating  seating
 }
 
-func openVouching(r *Replica, now clock.Time) error {
-	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), endorsement: newEndorsement(r.ledger, now.Boot), forks: map[wire.Key]error{}}
+func openVouching(r *Replica) error {
+	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), challenges: challenge.NewBoard(challengeHost{r}, r.cfg.Self), forks: map[wire.Key]error{}}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
@@ -153,8 +154,6 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		v.ring.Receive(from, *m.Secret)
 	case m.Receipt != nil:
 		return v.receipts.Receive(now.Boot, from, *m.Receipt)
-	case len(m.Forgot) > 0:
-		v.toldForgot(from, m.Forgot)
 	case m.Request != nil:
 		return v.board.Receive(now.Boot, from, *m.Request)
 	default:
@@ -168,7 +167,7 @@ func (v *vouching) member(key wire.Key) bool {
 	return ok && !v.r.isBarred(key)
 }
 
-func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
+func (v *vouching) linkUp(now clock.Time, peer wire.Key) {
 	if v.keeper == nil {
 		return
 	}
@@ -176,6 +175,7 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 	v.ring.LinkUp(peer)
 	v.book.LinkUp(peer)
 	v.board.LinkUp(peer)
+	v.challenges.LinkUp(now.Boot, peer)
 	for _, s := range v.seats {
 		s.voucher.LinkUp()
 	}
@@ -235,7 +235,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 		}
 		wake = min(wake, receipts, v.ring.Step(now.Boot), v.stepReports(now), v.board.Step(now.Boot))
 	}
-	wake = min(wake, v.stepOdometer(), v.keeper.Step(now))
+	wake = min(wake, v.stepOdometer(), v.keeper.Step(now), v.stepChallenge())
 	var is view.View
 	v.keeper.Fill(&is)
 	wake = min(wake, v.r.stepBriefing(is.Syncing))

@@ -40,6 +40,9 @@ type Report struct {
 	Answer *Nonce             `cbor:"8,keyasint,omitempty"`
 	Lock   *chain.Certificate `cbor:"9,keyasint,omitempty"`
 	Yours  *Vote              `cbor:"10,keyasint,omitempty"`
+	// Unsure marks the answer of a restored voucher that may have sealed an entry which it has yet to seal again.
+	// It helps to make a quorum, and is no witness. An earlier release refuses it, which is as safe.
+	Unsure bool `cbor:"11,keyasint,omitempty"`
 }
 
 // report describes what this voucher has on disk.
@@ -63,6 +66,9 @@ func (v *Voucher) Receive(now time.Duration, from wire.Key, r *Report) error {
 	}
 	if err := v.adopt(r); err != nil {
 		return err
+	}
+	if r.Unsure && v.recovery.proof > 0 {
+		return nil
 	}
 	p.top = later(p.top, r.Top)
 	v.stall.retrying = v.stall.retrying || r.Top.Retry > 0 && above(r.Top, v.stall.top)
@@ -111,7 +117,7 @@ func (v *Voucher) adopt(r *Report) error {
 
 func (v *Voucher) answer(to wire.Key, p *peer, poll *Report) {
 	r := v.report()
-	r.Answer = poll.Poll
+	r.Answer, r.Unsure = poll.Poll, v.recovery.unsure
 	// A poller that is behind will fetch the seal. Its lock would be a quorum's signatures again, from everyone asked.
 	_, sealed := v.cfg.Log.Head()
 	needless := poll.Position < r.Position && r.Locked == sealed

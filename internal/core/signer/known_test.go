@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -187,15 +186,8 @@ func TestInFormat4AConvictStillCompletesARemovalThatOthersSignedUnawares(t *test
 	}
 }
 
-// This is expected to fail. Each entry comes so late that the slow clock has passed its date, just as if it were new.
-func TestKnownIssueLateEntriesEndARecoveryIfTheClockStaysSlow(t *testing.T) {
-	if staysMarked(t, 25*time.Hour, 2*time.Hour) {
-		t.Fatal("the mark now stays: take this out of the known issues")
-	}
-}
-
-// This is expected to fail. The honest admins see just what they would if the liar had never voted.
-func TestKnownIssueOneLiarForksTheLogOnceTheVouchersAreCalledDestroyed(t *testing.T) {
+// This is a limit. The seal is on no member, so the honest admins and their roll call see just what they would if the liar had never voted.
+func TestLimitALiarWithAHiddenSealForksTheLogOnceTheVouchersAreCalledDestroyed(t *testing.T) {
 	w := bereft(t, 3)
 	ids := w.split([]int{1}, []int{2})
 	secret := w.mesh.Clone()

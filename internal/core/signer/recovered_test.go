@@ -9,8 +9,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-func TestARecoveredRecordMarksItsVotesUntilALaterOneIsAccepted(t *testing.T) {
-	for format, want := range map[uint64][]bool{3: {true, true, false}, 4: {true, true, false}, 5: {true, true, false}} {
+func TestARecoveredRecordMarksItsVotesUntilItsOwnChangeIsAccepted(t *testing.T) {
+	for format, want := range map[uint64][]bool{3: {true, false}, 4: {true, false}, 5: {true, false}} {
 		w := newWorldIn(t, format, 3, 2)
 		w.tick = 1000
 		w.begin(1, w.mesh).MarkRecovered()
@@ -24,20 +24,26 @@ func TestARecoveredRecordMarksItsVotesUntilALaterOneIsAccepted(t *testing.T) {
 	}
 }
 
-func TestOnlyAnEntryFromAfterARecoveryEndsIt(t *testing.T) {
+func TestOnlyAChangeThatAKeyHasProposedSinceEndsItsRecovery(t *testing.T) {
 	for _, format := range []uint64{4, 5} { // the device may have missed the switch
 		w := newWorldIn(t, format, 3, 2)
 		w.tick = 1000
-		old := w.propose(2, w.mesh, roster.Change{Lease: time.Hour})
 		w.begin(1, w.mesh).MarkRecovered()
-		if w.approve(w.mesh, old, 1); !w.begin(1, w.mesh).Record.Recovered() {
+		old := w.propose(1, w.mesh, roster.Change{Lease: time.Hour})
+		w.begin(1, w.mesh).MarkRecovered() // the record is restored again
+		if w.approve(w.mesh, old, 2); !w.begin(1, w.mesh).Record.Recovered() {
 			t.Errorf("in format %d, an entry that may have been sealed before has ended it", format)
 		}
-		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour}), 3); !w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, the others' entry has ended it, though only a clock calls that new", format)
+		w.propose(2, w.mesh, roster.Change{Lease: 2 * time.Hour})
+		if w.propose(1, w.mesh, roster.Change{Lease: 2 * time.Hour}); !w.begin(1, w.mesh).Record.OwesAProposal() || w.mesh.Head().Header.Position != 2 {
+			t.Errorf("in format %d, another's change has ended it, though only a clock calls that new", format)
 		}
-		if w.approve(w.mesh, w.propose(2, w.mesh, roster.Change{Lease: 3 * time.Hour}), 1); w.begin(1, w.mesh).Record.Recovered() {
-			t.Errorf("in format %d, its own vote for a new entry has not ended it", format)
+		own := w.propose(1, w.mesh, roster.Change{Lease: 3 * time.Hour})
+		if r := w.begin(1, w.mesh).Record; !r.Recovered() || r.OwesAProposal() {
+			t.Errorf("in format %d, its own change waits, and recovered is %t", format, r.Recovered())
+		}
+		if w.approve(w.mesh, own, 2); len(w.begin(1, w.mesh).Record.Rejected) > 0 {
+			t.Errorf("in format %d, its own change has not ended it", format)
 		}
 	}
 }
@@ -67,10 +73,12 @@ func staysMarked(t *testing.T, while, apart time.Duration) bool {
 	return w.begin(1, w.mesh).Record.Recovered()
 }
 
-func TestVotesForOlderEntriesEndNoRecoveryThatASlowClockDated(t *testing.T) {
-	for clock, while := range map[string]time.Duration{"is still slow": 0, "has been put right": 25 * time.Hour} {
-		if !staysMarked(t, while, 0) {
-			t.Errorf("they have ended it, by a clock that %s", clock)
+func TestVotesForOlderEntriesEndNoRecovery(t *testing.T) {
+	for _, while := range []time.Duration{0, 25 * time.Hour} {
+		for _, apart := range []time.Duration{0, 2 * time.Hour} {
+			if !staysMarked(t, while, apart) {
+				t.Errorf("entries that came after %v, and %v apart, have ended it", while, apart)
+			}
 		}
 	}
 }
@@ -90,6 +98,31 @@ func TestTheMarkOfARecoveryIsInNoOrderThatTheFirstReleasesMustRead(t *testing.T)
 	for _, format := range []uint64{4, 5} {
 		if !removalByARecoveredKey(t, format).Recovered() {
 			t.Errorf("in format %d the vote is not marked", format)
+		}
+	}
+}
+
+// Two of five admins have lost their votes for an entry that the lost vouchers sealed.
+func TestRecoveredKeysDenyNothingInAReseatWithoutARollCall(t *testing.T) {
+	for _, rollCall := range []bool{false, true} {
+		w := bereft(t, 5)
+		holder := w.mesh.Clone()
+		w.approve(holder, w.propose(1, holder, roster.Change{Lease: time.Hour}), 2, 5)
+		for _, admin := range []int{1, 2} {
+			delete(w.records, admin)
+			w.begin(admin, w.mesh).MarkRecovered()
+		}
+		w.destroyed = rollCall
+		id, held := w.tryReseat(3, w.mesh, "clinic-1-device-1")
+		w.must(held)
+		for range 2 {
+			for admin := 1; admin <= 4; admin++ {
+				_ = w.tryApprove(admin, w.mesh, id) // a refusal leaves no confirmation
+			}
+		}
+		confirmed := slices.ContainsFunc(append(w.mesh.Nodes(), w.mesh.Head()), func(n *chain.Node) bool { return n.Header.Confirms() })
+		if confirmed != rollCall {
+			t.Errorf("with a roll call is %t, and confirmed is %t\n%s", rollCall, confirmed, w)
 		}
 	}
 }

@@ -53,8 +53,8 @@ type Admin struct {
 	Now time.Time
 	// Wrap is nil for secret.Wrap, whose output the simulator could not replay.
 	Wrap func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
-	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. Where
-	// no reseat is safe against a lying admin, it lets this one confirm on trust (R2).
+	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone, backed by a roll call of every other
+	// device. Where no reseat is safe against a lying or forgetful admin, it lets this one confirm on trust (R2).
 	VouchersDestroyed bool
 }
 
@@ -224,6 +224,7 @@ func (s *Session) Approve(items ...Item) error {
 		}
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())
+			s.rules.NoteProposal(c.ID())
 		}
 		approvals = append(approvals, safety.Approval{Change: c, Reseat: item.Reseat})
 	}

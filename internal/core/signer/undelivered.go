@@ -6,6 +6,8 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/challenge"
+	"qmesh/internal/core/signer/safety"
 )
 
 // Undelivered returns the signatures that the record holds and the device's ledger lacked. The session counts them as given.
@@ -39,12 +41,18 @@ func (s *Session) UndeliveredItems() []Item {
 // Behind reports whether this admin has seen a newer accepted entry than the device holds.
 func (s *Session) Behind() bool { return s.rules.Behind() }
 
-// OpenVotes returns the entries that this admin has voted for and that may follow the device's head, with those taken back.
-func (s *Session) OpenVotes() (entries []wire.Hash) {
-	for _, b := range s.rules.Record.Votes {
+// Testify returns what the record can tell a restored voucher. mayBeOld is that of Options.
+func (s *Session) Testify(mayBeOld bool) challenge.Testimony {
+	r := s.rules.Record
+	t := challenge.Testimony{Seen: r.Seen, Recovered: mayBeOld || r.Recovered()}
+	ballots := slices.Clip(r.Votes)
+	for _, e := range r.Doubted {
+		ballots = append(ballots, safety.Ballot{Entry: e, Vote: chain.Vote{Entry: e.Header.Hash()}})
+	}
+	for _, b := range ballots {
 		if s.rules.Passes(s.Head, b) {
-			entries = append(entries, b.Vote.Entry)
+			t.Voted = append(t.Voted, challenge.Vote{Slot: b.Entry.Header.Slot, Entry: b.Vote.Entry})
 		}
 	}
-	return entries
+	return t
 }

@@ -204,22 +204,21 @@ func (d *Daemon) openReplica() (err error) {
 	defer d.mu.Unlock()
 	now := d.cfg.Clock.Now()
 	d.replicaConfig = replica.Config{
-		Scope:     scope,
-		Self:      key,
-		Exchange:  key.Exchange(),
-		Disk:      d.db,
-		Barred:    barred,
-		KeepMark:  d.cfg.command,
-		Untouched: d.untouched(),
-		Attended:  d.cfg.Attended || len(d.cfg.Hooks) > 0,
-		Spent:     clock.ThreadTime,
-		Witness:   d.witness,
-		Arriving:  d.arriving,
-		Rand:      rand.Reader,
-		Machine:   d.cfg.Clock.Machine(),
-		Lag:       func() time.Duration { return d.cfg.Clock.Machine().Lag },
-		Unset:     func() bool { return d.cfg.Clock.Machine().Unset },
-		Pin:       chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
+		Scope:    scope,
+		Self:     key,
+		Exchange: key.Exchange(),
+		Disk:     d.db,
+		Barred:   barred,
+		KeepMark: d.cfg.command,
+		Attended: d.cfg.Attended || len(d.cfg.Hooks) > 0,
+		Spent:    clock.ThreadTime,
+		Witness:  d.witness,
+		Arriving: d.arriving,
+		Rand:     rand.Reader,
+		Machine:  d.cfg.Clock.Machine(),
+		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
+		Unset:    func() bool { return d.cfg.Clock.Machine().Unset },
+		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
 	}
 	d.replica, err = replica.Open(d.replicaConfig, now)
 	if err == nil {

@@ -29,7 +29,6 @@ type diskState struct {
 	lost            bool          // the database was missing or blank at the start
 	file            fs.FileInfo   // the one that was opened
 	origin          store.Origin  // at the start
-	touched         time.Time     // when the directory or the database last changed before the start
 	// misread is set while the replica has missed a read, and forfeit once a vital write has been dropped for that.
 	misread, forfeit bool
 	stamped          *view.View // the replica's, as of the last Restamp
@@ -37,7 +36,7 @@ type diskState struct {
 
 func (d *Daemon) openDisk(patience time.Duration) (err error) {
 	name := filepath.Join(d.cfg.Dir, store.DatabaseFile)
-	d.disk.syncAt, d.disk.touched = replica.Never, store.Changed(d.cfg.Dir, name)
+	d.disk.syncAt = replica.Never
 	if d.db, err = store.Open(name, patience, d.synced); err != nil {
 		return err
 	}
@@ -92,14 +91,6 @@ func (d *Daemon) checkOrigin(name string) error {
 		d.db.Restamp()
 	}
 	return nil
-}
-
-// untouched gives replica.Config.Untouched.
-func (d *Daemon) untouched() time.Duration {
-	if d.disk.touched.IsZero() || d.disk.origin != store.Copy && !d.disk.lost {
-		return 0
-	}
-	return time.Since(d.disk.touched)
 }
 
 // madeSince reports whether a file was made after the lease in it was written. That tells the copies

@@ -42,7 +42,6 @@ func (d *Daemon) reloadIfMisread() {
 			d.db.Keep(replica.MarkRestored())
 		}
 		cfg := d.replicaConfig
-		cfg.Untouched = 0
 		cfg.Barred, cfg.Seq = slices.Collect(maps.Keys(d.View().Barred)), d.disk.written
 		r, err := replica.Open(cfg, now)
 		if err != nil { // the disk's warning stands, and the next look tries again

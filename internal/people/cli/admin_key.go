@@ -76,7 +76,10 @@ hardware token needs this once. So does one that was restored or copied.
 
 A vote that has not reached this device cannot be recovered, and signing over it
 freezes the log until the admins pardon you. So use a connected device, after
-every device at which you signed lately has been in touch.`,
+every device at which you signed lately has been in touch.
+
+The key can sign at once. But it cannot vouch for a restored voucher's log until
+a change that it proposes, such as 'qmesh rotate', is accepted.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
@@ -94,7 +97,7 @@ every device at which you signed lately has been in touch.`,
 			if err := s.load(ctx); err != nil {
 				return err
 			}
-			if err := checkRecoverable(ctx, svc, key.Public()); err != nil {
+			if err := checkRecoverable(ctx, svc); err != nil {
 				return err
 			}
 			_, err = key.Record(s.ledger.Scope().Log)
@@ -110,6 +113,7 @@ every device at which you signed lately has been in touch.`,
 			})
 			if err == nil {
 				s.keepCheckpoint(ctx)
+				a.notef("%s", markedAdvice)
 			}
 			if kept != "" {
 				a.notef("The damaged record is kept as %s. Approve again whatever you had approved.", kept)
@@ -131,7 +135,7 @@ func (a *app) recoverDesk(ctx context.Context, svc api.Service, force bool) erro
 	if admin == "" {
 		return withNext(errors.New("no desk is paired here"), "check --state")
 	}
-	if err := checkRecoverable(ctx, svc, desk.AdminKey(a.state)); err != nil && !force { // a desk cannot be carried to a voucher
+	if err := checkRecoverable(ctx, svc); err != nil && !force { // a desk cannot be carried to another device
 		return err
 	}
 	if err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/inventory"
 )
 
@@ -32,7 +34,7 @@ those may have sealed something that this device has not seen.`,
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
-		s.destroyed = destroyed
+		s.destroyed = destroyed && s.callTheRoll(ctx)
 		r := s.view.Saved()
 		for _, item := range s.view.Survey().Waiting {
 			if err := obstructs(item, r.Authority()); err != nil {
@@ -125,4 +127,48 @@ func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bo
 		s.notef("qmesh cannot check that the new devices read format %d. Make sure that they run this release.", format)
 	}
 	return seatingAdvice(err)
+}
+
+// rollCallBatch is how many devices are asked at once.
+const rollCallBatch = 256
+
+// callTheRoll reports whether every device has shown that it holds nothing which this one lacks, or is removed, or is one of the old sealers.
+// Only then can no member have accepted an entry that a reseat passes over on the admins' word.
+func (s *sitting) callTheRoll(ctx context.Context) bool {
+	silent, err := s.silentDevices(ctx)
+	switch {
+	case err != nil:
+		s.notef("WARNING: --vouchers-destroyed does not count, since the other devices could not be asked: %s.", failureLine(err))
+	case len(silent) > 0:
+		s.notef("WARNING: --vouchers-destroyed does not count until every other device has shown what it holds. Switch on or remove each of these: %s.", someOf(silent, 20))
+	}
+	return err == nil && len(silent) == 0
+}
+
+func (s *sitting) silentDevices(ctx context.Context) (silent []string, _ error) {
+	status, err := s.svc.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r, unasked := s.ledger.Roster(), []wire.Key(nil)
+	for m := range r.Scan() {
+		if exempt := m.Phone() || m.Key == status.Key || s.ledger.Barred(m.Key); !exempt {
+			unasked = append(unasked, m.Key)
+		}
+	}
+	for batch := range slices.Chunk(unasked, rollCallBatch) {
+		level, err := s.svc.Level(ctx, batch)
+		if err != nil && !errors.Is(err, api.ErrNotRunning) {
+			return nil, err
+		}
+		silent = append(silent, lists.Map(lists.Without(batch, slices.Concat(level, r.Authority().Sealers())), r.Label)...)
+	}
+	if slices.Sort(silent); len(silent) > 0 {
+		return silent, nil
+	}
+	head := s.ledger.Head().Hash
+	if err := s.refresh(ctx); err != nil || s.ledger.Head().Hash == head {
+		return nil, err
+	}
+	return s.silentDevices(ctx) // what it has fetched may admit more
 }

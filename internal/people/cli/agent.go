@@ -118,13 +118,22 @@ func (g *agent) work(ctx context.Context) (d decision, due bool, err error) {
 	return d, err == nil && status.Waiting+len(status.Barred)+len(record.Approved) > 0, err
 }
 
+func (g *agent) answerChallenges(ctx context.Context) error {
+	d, err := g.depose(ctx)
+	if d == nil {
+		return err
+	}
+	return g.answer(ctx, d)
+}
+
 func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
+	troubles = []error{g.answerChallenges(ctx)}
 	d, due, err := g.work(ctx)
 	if !due {
-		return []error{err}
+		return append(troubles, err)
 	}
 	if len(d.requests) > 0 && g.key.Paused() {
-		d.requests, troubles = nil, []error{errPaused}
+		d.requests, troubles = nil, append(troubles, errPaused)
 	}
 	d.requests, err = g.answerable(ctx, d.requests)
 	vouched, why := g.vouched(ctx)

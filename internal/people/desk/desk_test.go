@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
@@ -46,6 +47,18 @@ type room struct {
 	silence error
 	// spared holds the devices on which the daemon has a dismissal by the admin.
 	spared []wire.Key
+	// open holds restored vouchers' challenges until they are answered.
+	open    []challenge.Challenge
+	answers []challenge.Answer
+}
+
+func (r *room) Challenges(context.Context, wire.Key) ([]challenge.Challenge, error) {
+	return r.open, nil
+}
+
+func (r *room) AnswerChallenges(_ context.Context, a challenge.Answer) error {
+	r.open, r.answers = nil, append(r.answers, a)
+	return nil
 }
 
 func (r *room) Status(context.Context) (api.Status, error)                { return api.Status{}, nil }

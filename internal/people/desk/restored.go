@@ -13,7 +13,6 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/people/desk/wallet"
 )
 
 // A vault that comes back from a backup may lack votes. No new one leaves the desk until it has caught up.
@@ -103,13 +102,10 @@ func Recover(dir string) error {
 // recoveredFile exists from a Recover until the record shows it, which only a browser can change.
 const recoveredFile = "desk-recovered"
 
-// recovered has the browser mark its record at a tap, if that is still due.
-func (d pairingDir) recovered(tap *wallet.Tap) *wallet.Tap {
-	if _, err := os.Stat(d.file(recoveredFile)); tap != nil && !errors.Is(err, fs.ErrNotExist) {
-		tap = new(*tap)
-		tap.Recovered = true
-	}
-	return tap
+// unmarked reports whether the browser has yet to mark its record.
+func (d pairingDir) unmarked() bool {
+	_, err := os.Stat(d.file(recoveredFile))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // noteMarked follows a deposit that the vault has taken.
@@ -191,15 +187,6 @@ func restoredWarning(why error) string {
 	return fmt.Sprintf("Your desk was restored from a backup, and may not know all that you have signed (%v). "+
 		"Your answers on removals count, and your other approvals may too, as their cards will show. "+
 		"But you cannot sign a change into the log. Ask your IT lead to run 'qmesh recover --desk'.", why)
-}
-
-// withoutVotes has the browser cast no vote for a tap.
-func withoutVotes(tap *wallet.Tap) *wallet.Tap {
-	if tap != nil {
-		tap = new(*tap)
-		tap.MayBeOld = true
-	}
-	return tap
 }
 
 // checkVotes refuses a new vote while the vault may be old, and one that was made before it caught up

@@ -16,6 +16,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/people/desk/wallet"
 )
@@ -43,7 +44,9 @@ func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
 	signed, err = browser.Sign(wallet.Lock{Secret: make([]byte, 32)}, v.Record, []wallet.Tap{tap})
 	r.must(err)
 	r.record = signed.Record
-	return r.call("POST vault", browserToken, r.deposit(v.Revision+1, signed.Bundle)), signed
+	body, err := json.Marshal(deposit{vault: vault{Revision: v.Revision + 1, Record: r.record}, PasskeyToken: passkeyToken, Bundle: signed.Bundle, Testimony: signed.Testimony})
+	r.must(err)
+	return r.call("POST vault", browserToken, string(body)), signed
 }
 
 // restore moves the desk to a copy of a directory, and opens its new link in the browser.
@@ -229,7 +232,7 @@ func TestARecoveredDeskMarksItsVotes(t *testing.T) {
 	if status, _ := r.approve(false); status != http.StatusOK || !slices.ContainsFunc(r.ledger.Node(waiting.Hash).Votes, marked) {
 		t.Errorf("it has cast no marked vote: %d", status)
 	}
-	if r.pairingDir.recovered(&wallet.Tap{}).Recovered {
+	if r.pairingDir.unmarked() {
 		t.Error("it would mark the record again for ever")
 	}
 }
@@ -240,5 +243,49 @@ func TestARestoredDeskSaysThatApprovalsMayCount(t *testing.T) {
 	r.silence = errors.New("a gateway is silent")
 	if said := strings.Join(r.page().Warnings, " "); !strings.Contains(said, "your other approvals may too") {
 		t.Error(said)
+	}
+}
+
+func TestAPageAnswersARestoredVoucherAndSaysWhetherItsRecordIsSound(t *testing.T) {
+	for name, c := range map[string]struct {
+		restored, stalePage bool
+		want                []bool
+	}{"sound": {want: []bool{false}}, "restored": {restored: true, want: []bool{true}}, "drawn before the restore": {restored: true, stalePage: true}} {
+		r := enrolled(t)
+		if r.ledger = r.org.Ledger(); c.restored {
+			r.restore(string(r.pairingDir))
+			r.silence = errors.New("a gateway is silent")
+		}
+		r.open = []challenge.Challenge{{Voucher: r.device, Nonce: wire.Hash{1}}}
+		status, _ := r.approve(c.stalePage)
+		var got []bool
+		for _, a := range r.answers {
+			got = append(got, a.Recovered)
+		}
+		if status != http.StatusOK || !slices.Equal(got, c.want) || len(r.page().Cards) != 1-len(got) {
+			t.Errorf("%s: the status is %d, the answers say that the record was recovered: %v, and %d cards are left", name, status, got, len(r.page().Cards))
+		}
+	}
+}
+
+func TestARecoveredDeskProposesTheChangeThatEndsItsMark(t *testing.T) {
+	r := enrolled(t)
+	r.restore(string(r.pairingDir))
+	r.must(Recover(string(r.pairingDir)))
+	r.ledger = r.org.Ledger()
+	offered := func() bool {
+		return slices.ContainsFunc(r.page().Cards, func(c card) bool { return c.Approve != nil && c.Approve.Rotates })
+	}
+	if status, _ := r.approve(false); status != http.StatusOK || len(r.ledger.Nodes()) != 1 || offered() {
+		t.Fatalf("the status is %d, and %d entries wait", status, len(r.ledger.Nodes()))
+	}
+	rotation := r.ledger.Nodes()[0]
+	sealed := r.org.Vote(rotation.Entry, r.org.Admins[:2]...)
+	sealed.Seal = r.org.Certify(chain.Commit, rotation)
+	_, err := r.ledger.Add(chain.Bundle{Records: []chain.Record{sealed}})
+	r.must(err)
+	r.open = []challenge.Challenge{{Voucher: r.device, Nonce: wire.Hash{1}}}
+	if r.approve(false); offered() || len(r.answers) != 1 || r.answers[0].Recovered {
+		t.Errorf("once that is accepted, it answers %+v", r.answers)
 	}
 }

@@ -95,19 +95,10 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	if err := d.cfg.Site.Trouble(); err != nil {
 		s.Warnings = append(s.Warnings, "Tell your IT lead: "+err.Error()+".")
 	}
-	behind := d.caughtUp(r.Context(), admin)
-	if behind != nil {
-		s.Warnings = append(s.Warnings, restoredWarning(behind))
-		s.Owed = nil
-	}
-	s.Owed = d.pairingDir.recovered(s.Owed)
 	for i := range s.Cards {
-		c := &s.Cards[i]
-		c.Approve, c.Reject = d.pairingDir.recovered(c.Approve), d.pairingDir.recovered(c.Reject)
-		if d.annotate(c, l, s.Alone != ""); behind != nil {
-			c.Approve, c.Reject = withoutVotes(c.Approve), withoutVotes(c.Reject)
-		}
+		d.annotate(&s.Cards[i], l, s.Alone != "")
 	}
+	d.mindRestores(r, &s, admin)
 	s.Signer, s.Found = d.signerTag(), wallet.Find(l, r.FormValue("find"))
 	if s.Fates, err = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != ""); err != nil {
 		return err

@@ -103,6 +103,7 @@ type deposit struct {
 	PasskeyToken string   `json:"passkey_token"`
 	Bundle       []byte   `json:"bundle"`
 	Dismissals   [][]byte `json:"dismissals"`
+	Testimony    []byte   `json:"testimony"`
 }
 
 var (
@@ -119,7 +120,7 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSigned)).Decode(&in); err != nil {
 		return err
 	}
-	if len(in.Bundle)+len(in.Dismissals) == 0 {
+	if len(in.Bundle)+len(in.Dismissals)+len(in.Testimony) == 0 {
 		return d.advance(admin, in)
 	}
 	// What the vault has taken cannot be called back, so it takes nothing while the daemon is away.
@@ -236,5 +237,8 @@ func (d *Desk) deliver(ctx context.Context, in deposit) (err error) {
 			err = d.cfg.Device.Dismiss(ctx, dismissal)
 		}
 	}
-	return unlessLate(err)
+	if unlessLate(err) != nil {
+		return err
+	}
+	return d.deliverTestimony(ctx, in.Testimony)
 }

@@ -208,7 +208,7 @@ func (w *world) canSeal(r *roster.Roster) bool {
 // pushOn approves all that waits and one more change, and clears what is in the way.
 func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	w := a.w
-	a.Record.Rejected = nil
+	a.Record.Rejected = filter(a.Record.Rejected, func(no safety.Rejection) bool { return no.At == safety.Lasting })
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
 		// A reseat cannot leave out an entry that may be sealed, so the tool asks for it by name.

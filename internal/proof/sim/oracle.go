@@ -157,6 +157,7 @@ func (o *oracle) adopt(e *entry, who string, movers []wire.Key) {
 		return
 	}
 	if position := e.Header.Position; position < uint64(len(o.chain)) {
+		o.w.excuseALossToRemovedDevices(position)
 		o.w.fail(OneChain, "%s %s at position %d, where %s is accepted", who, e.name, position, o.chain[position].name)
 	}
 	o.checkQuorum(e, who, movers)

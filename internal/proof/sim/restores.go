@@ -2,32 +2,93 @@ package sim
 
 import (
 	"slices"
+	"strings"
+	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/seal"
 	"qmesh/internal/core/signer"
 )
 
 // restoreVouchers backs some vouchers up, or restores them together. Each notices, so none counts as a fault, however many they are.
 // They are restored only while some other member holds the accepted log, since no rule brings back what is on no disk.
 func (w *world) restoreVouchers() {
-	chosen := filter(w.nodes, func(n *node) bool { return n.mayVouch && w.chance(0.7) })
-	survives := false
-	for _, n := range w.members() {
-		survives = survives || !n.mayVouch && !n.stolen && n.usable() && n.view.Position+1 == uint64(len(w.oracle.chain))
+	switch chosen := w.someVouchers(); {
+	case w.chance(0.3):
+		w.loseAnEntry()
+	case !w.logSurvives() || w.chance(0.3):
+		w.backUp(chosen)
+	default:
+		w.restore(chosen)
 	}
-	backUp := !survives || w.chance(0.3)
-	for _, n := range chosen {
-		if backUp {
-			n.backup = n.durable.Backup()
-			continue
-		}
-		if !n.up() {
-			continue
-		}
+}
+
+func (w *world) someVouchers() []*node {
+	return filter(w.nodes, func(n *node) bool { return n.mayVouch && n.honest() && w.chance(0.7) })
+}
+
+func (w *world) holdsTheLog(n *node) bool {
+	return n.usable() && n.view.Position+1 == uint64(len(w.oracle.chain))
+}
+
+func (w *world) logSurvives() bool {
+	return slices.ContainsFunc(w.members(), func(n *node) bool { return !n.mayVouch && w.holdsTheLog(n) })
+}
+
+// loseAnEntry restores vouchers from just before an entry, hides every device that still holds it, and has the admins go on.
+func (w *world) loseAnEntry() {
+	chosen, before := w.someVouchers(), len(w.oracle.chain)
+	if len(chosen) > 1 && w.chance(0.5) {
+		chosen = chosen[:1+w.rng.IntN(len(chosen)-1)]
+	}
+	w.backUp(chosen)
+	// As many vouchers as can miss the entry do so.
+	a := w.oracle.head().roster.Authority()
+	stale := some(w, w.nodes, func(n *node) bool { return a.IsSealer(n.key) && n.honest() && !slices.Contains(chosen, n) })
+	w.net.split(stale[:min(len(stale), len(a.Sealers())-a.Q())], false)
+	if !w.changeAtOneOf(chosen) || !w.waitFor(5*time.Second, func() bool { return len(w.oracle.chain) > before && w.logSurvives() }) {
+		return
+	}
+	w.seen["entries lost in a restore"]++
+	w.wait(10 * w.Latency)
+	w.net.split(filter(w.nodes, func(n *node) bool { return !slices.Contains(chosen, n) && w.holdsTheLog(n) }), false)
+	w.restore(chosen)
+	w.wait(2*w.Pace + 10*w.Latency)
+	w.changeAtOneOf(chosen)
+	w.wait(w.span(10 * time.Second))
+}
+
+// changeAtOneOf has at least a quorum of admins sign a new change at one device, and reports whether any was up.
+func (w *world) changeAtOneOf(devices []*node) bool {
+	at := one(w, devices, (*node).usable)
+	if at == nil {
+		return false
+	}
+	admins, c := some(w, w.admins, func(a *admin) bool { return a.present() && a.serves(at) }), w.plainChange()
+	for _, a := range admins[:min(len(admins), at.view.Roster.Authority().K+w.rng.IntN(w.Admins))] {
+		a.run(at, func(s *signer.Session) {
+			a.approveAll(s)
+			a.want(s, signer.Proposal{Change: c})
+		})
+	}
+	return true
+}
+
+func (w *world) backUp(vouchers []*node) {
+	for _, n := range vouchers {
+		n.backup = n.durable.Backup()
+	}
+	for _, a := range filter(w.admins, func(*admin) bool { return w.OldRecords }) {
+		a.backup = a.Record.Clone()
+	}
+}
+
+func (w *world) restore(vouchers []*node) {
+	for _, n := range filter(vouchers, (*node).up) {
 		w.crashOne(n)
 		w.say("%s is restored (backup: %v)", n.name, n.backup != nil)
 		w.seen["restored vouchers"]++
@@ -38,55 +99,79 @@ func (w *world) restoreVouchers() {
 		n.durable.Write(replica.MarkRestored())
 		n.durable.Sync()
 	}
+	share := pick(w.rng, 0, 0.3, 1)
+	for _, a := range filter(w.admins, func(a *admin) bool { return w.OldRecords && a.backup != nil && w.chance(share) }) {
+		a.recover()
+	}
 }
 
-// attend answers a restored voucher's challenge, with the votes from before a sitting.
-// In other storms than those of restores, only a sole voucher or one of two may need that, and gets it in the calm.
-func (a *admin) attend(at *node) {
+// recover puts back an admin's old record, as `qmesh recover` leaves it. The admin may then sign twice.
+func (a *admin) recover() {
 	w := a.w
-	if !at.usable() || !w.Restores && (w.net.stormy || len(at.view.Roster.Authority().Sealers()) > 2) {
+	at := one(w, w.nodes, (*node).usable)
+	if at == nil {
 		return
 	}
-	challenge, _ := at.r.Challenge()
-	if challenge == (wire.Hash{}) {
+	w.say("%s's record is restored, and recovered at %s", a.name, at.name)
+	w.seen["recovered records"]++
+	a.Record, a.suspect, a.seenAdmins = a.backup.Clone(), true, 0
+	a.Begin(w.read(at)).MarkRecovered()
+}
+
+// attend answers the challenges that a device holds, with the votes from before a sitting.
+func (a *admin) attend(at *node) {
+	w := a.w
+	if !at.usable() {
+		return
+	}
+	open := at.r.Challenges(at.clock(), a.key())
+	if len(open) == 0 {
 		return
 	}
 	s := a.Begin(w.read(at))
-	if s.Behind() {
-		return
-	}
 	if lacked := s.Undelivered(); !lacked.Empty() {
 		at.take(lacked.Encode())
 	}
-	attendance, _ := seal.Attend(w.scope, a.Key, challenge, s.OpenVotes()...)
-	if at.up() && at.r.TakeAttendance(at.clock(), attendance) == nil {
-		w.say("%s attends %s", a.name, at.name)
+	answer := must(s.Testify(false).Sign(w.scope, a.Key, challenge.Nonces(open)))
+	if at.r.Answer(at.clock(), answer) == nil {
+		w.say("%s answers %v at %s (recovered: %v)", a.name, w.nameAll(lists.Map(open, func(c challenge.Challenge) wire.Key { return c.Voucher })), at.name, answer.Recovered)
 		w.seen["attendances"]++
-		at.drain()
 	}
+	at.drain()
 }
 
-// followTheRunbook has every admin sit at each voucher that still waits for them.
+// followTheRunbook has every admin sit once at some member, if any voucher still waits for them.
 func (w *world) followTheRunbook() {
-	for _, at := range w.members() {
-		for _, a := range filter(w.admins, (*admin).present) {
+	w.excuseALossToRemovedDevices(w.oracle.head().Header.Position)
+	waiting := filter(w.members(), (*node).unproven)
+	for _, n := range waiting {
+		w.say("%s warns: %s", n.name, lazy(func() string { return strings.Join(n.r.VoucherWarnings(n.clock()), "; ") }))
+	}
+	if len(waiting) == 0 {
+		return
+	}
+	for _, a := range filter(w.admins, (*admin).present) {
+		if at := one(w, w.members(), (*node).usable); at != nil {
 			a.attend(at)
 		}
 	}
 }
 
+func (n *node) unproven() bool {
+	return n.usable() && slices.Contains(n.r.Recovering(n.clock()), n.key)
+}
+
 // removeNewcomers is the runbook's last step, for restored vouchers that still cannot tell which entry they sealed.
+// It removes the devices that no roll call can hear from: those that a waiting change adds, and liars that withhold their answers.
 func (w *world) removeNewcomers() {
-	waits := func(n *node) bool {
-		return w.Restores && n.usable() && slices.Contains(n.r.Recovering(n.clock()), n.key)
-	}
-	for _, at := range filter(w.members(), waits) {
-		for _, n := range w.plans.enrolled {
-			if _, member := at.view.Roster.Member(n.key); member || at.view.IsBarred(n.key) {
+	for _, at := range filter(w.members(), func(n *node) bool { return w.Restores && n.unproven() }) {
+		for _, n := range w.nodes {
+			_, member := at.view.Roster.Member(n.key)
+			if silent := member && n.mute || !member && slices.Contains(w.plans.enrolled, n); !silent || at.view.IsBarred(n.key) {
 				continue
 			}
 			n.stolen = true
-			w.seen["newcomers removed after a restore"]++
+			w.seen["silent devices removed after a restore"]++
 			for _, a := range filter(w.admins, func(a *admin) bool { return a.present() && a.serves(at) }) {
 				_ = a.sit(at, func(s *signer.Session) signer.Options {
 					a.want(s, signer.Proposal{Change: roster.Change{Remove: []wire.Key{n.key}}})
@@ -94,6 +179,27 @@ func (w *world) removeNewcomers() {
 				})
 			}
 		}
+	}
+}
+
+// An excuse ends a run that has met a limit of the design.
+type excuse string
+
+// excuseALossToRemovedDevices ends the run if the admins have removed every device that still held a lost entry.
+// No roll call asks those, so the log either forks from theirs, or stops for the admins who saw it.
+func (w *world) excuseALossToRemovedDevices(position uint64) {
+	if !w.Restores || position == 0 {
+		return
+	}
+	holders := filter(w.nodes, func(n *node) bool {
+		if !n.up() {
+			return n.honest() && n.position >= position
+		}
+		return n.honest() && n.view.Position >= position && w.oracle.accepted(w.oracle.entries[n.view.Head])
+	})
+	removed := func(n *node) bool { return len(w.oracle.condemned[n.key]) >= w.oracle.leastQuorum() }
+	if len(holders) > 0 && lists.Every(holders, removed) {
+		panic(excuse("only removed devices held an entry that restored vouchers had lost"))
 	}
 }
 

@@ -44,8 +44,9 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 func runRestores(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	s := drawScenario(w.rng)
-	s.Vouchers, s.Restores = pick(w.rng, 1, 1, 2, 3, 4), true
-	s.Liars, s.Cheats, s.Wild, s.OldDisks, s.Backups, s.Reseats, s.LostAdmins = 0, 0, false, false, false, false, false
+	s.Vouchers, s.Restores, s.OldRecords = pick(w.rng, 1, 1, 2, 3, 4, 4, 4, 7), true, w.chance(0.5)
+	s.Liars = pick(w.rng, 0, s.tolerated(), s.tolerated())
+	s.Cheats, s.Wild, s.OldDisks, s.Backups, s.Reseats, s.LostAdmins = 0, false, false, false, false, false
 	return w.run(s)
 }
 

@@ -50,7 +50,7 @@ type scenario struct {
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
 	LostAdmins, Backups, Reseats, WrongClocks, FalseAlarms bool
-	Delegates                                              bool
+	Delegates, OldRecords                                  bool
 	Rise, Switch, Landing, Light, Restores                 bool
 }
 

@@ -118,6 +118,9 @@ func (w *world) play(script func()) (r Result) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
+		case excuse:
+			w.say("excused: %s", p)
+			w.seen["excused: "+string(p)]++
 		case *Failure:
 			r.Failure = p
 		default:

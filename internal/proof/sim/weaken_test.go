@@ -56,6 +56,15 @@ func TestWeakened(t *testing.T) {
 				t.Logf("script %s: %s", scenarios, caught[1])
 				return
 			}
+			if scenarios == "restores" {
+				out := run("-run", "TestRestores", "-restores", "1000", "-failfast")
+				caught := regexp.MustCompile(`seed \d+: (` + strings.ReplaceAll(promises, ",", "|") + `) .*`).Find(out)
+				if caught == nil {
+					t.Fatalf("no storm of restores broke any of: %s\n%.600s", promises, out)
+				}
+				t.Logf("%s", caught)
+				return
+			}
 			out := run("-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios)
 			caught := regexp.MustCompile(`seed (\d+): .*`).FindSubmatch(out)
 			if caught == nil {

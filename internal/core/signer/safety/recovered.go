@@ -1,24 +1,63 @@
 package safety
 
 import (
+	"math"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 )
 
-// A recovery is kept among the rejections, where earlier releases preserve it. At is its time in Unix seconds.
-// A machine that was just restored may have a slow clock, so that time is unsure until a later vote has set it again.
-var recovery, unsureRecovery = wire.Digest("recovered/1", 0), wire.Digest("recovered/1", 1)
+// A recovered record may lack votes, and bears a mark until a change that its key has proposed since is accepted.
+// That entry is newer than every forgotten vote, whatever any clock says, so none of those can be for an entry that follows it.
+//
+// The mark and those proposals are kept among the rejections, where earlier releases preserve them.
+var recovery = wire.Digest("recovered/1", 0)
 
-// clocksDiffer is how many seconds apart two admins' clocks may be, and both be right.
-const clocksDiffer = 60
+// Lasting is the At of the rejections that stand for the mark and those proposals.
+const Lasting = math.MaxInt64
 
-// MarkRecovered notes that the record may lack votes. Each new vote says so, until one for a newer entry is accepted.
-func (s *Signer) MarkRecovered() { s.dateRecovery(recovery, unsureRecovery) }
+func proposedSince(change wire.Hash) wire.Hash {
+	return wire.Digest("proposed-since-recovery/1", change)
+}
+
+// MarkRecovered notes that the record may lack votes. Each new vote and answer says so.
+func (s *Signer) MarkRecovered() {
+	s.Record.unmark()
+	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: recovery, At: Lasting})
+}
+
+// unmark also drops the mark of an earlier release, which bore a date, and a second that called the date unsure.
+func (r *Record) unmark() {
+	r.undecide(recovery, wire.Digest("recovered/1", 1))
+	r.Rejected = lists.Filter(r.Rejected, func(no Rejection) bool { return no.At != Lasting })
+}
 
 // Recovered reports whether the record bears that mark.
 func (r *Record) Recovered() bool { return r.Rejects(recovery) }
+
+// NoteProposal follows the making of a change with a new random nonce.
+func (s *Signer) NoteProposal(change wire.Hash) {
+	if r := s.Record; r.Recovered() && !r.Rejects(proposedSince(change)) {
+		r.Rejected = append(r.Rejected, Rejection{ID: proposedSince(change), At: Lasting})
+	}
+}
+
+// OwesAProposal reports whether the record bears the mark, and approves no change that would end it.
+func (r *Record) OwesAProposal() bool { return r.Recovered() && len(r.remedies()) == 0 }
+
+func (r *Record) remedies() []Approval {
+	return lists.Filter(r.Approved, func(a Approval) bool { return r.Rejects(proposedSince(a.Change.ID())) })
+}
+
+func (r *Record) endRecovery(l *chain.Ledger) {
+	accepted := func(a Approval) bool { return l.Fate(a.Change.ID(), a.Change.Base, l.Head().Hash) == chain.Landed }
+	if r.Recovered() && slices.ContainsFunc(r.remedies(), accepted) {
+		r.unmark()
+	}
+}
 
 // marksInHeard reports whether a vote on a child of parent has room for the mark only among the withdrawals that it names.
 // It has none if it signs an order that the first two releases must obey, since they cannot read those.
@@ -27,48 +66,19 @@ func marksInHeard(parent *chain.Node, removes []wire.Key) bool {
 	return parent.Header.Format < chain.RecoveredFormat && (len(removes) == 0 || !plainOrders)
 }
 
-func (r *Record) recoveredAt() int64 {
-	if i := slices.IndexFunc(r.Rejected, func(no Rejection) bool { return no.ID == recovery }); i >= 0 {
-		return int64(r.Rejected[i].At)
-	}
-	return 0
-}
-
-func (s *Signer) dateRecovery(marks ...wire.Hash) {
-	at := max(s.Now, 0)
-	for _, n := range append(slices.Clip(s.Ledger.Nodes()), s.Head) {
-		if n.Saved { // or one admin's fast clock would keep the mark for years
-			at = max(at, n.SignedAt().Unix())
+// DistrustMarked is Distrust, and takes for liars too the admins whose votes bear the mark, since they may deny what they have only forgotten.
+// A convict is already one of the liars that Distrust allows for.
+func (v *View) DistrustMarked(a *roster.Authority) int {
+	marked := map[wire.Key]bool{}
+	for _, n := range v.Nodes {
+		for _, vote := range n.Votes {
+			if vote.Recovered() && a.IsAdmin(vote.Admin) {
+				marked[vote.Admin] = true
+			}
 		}
 	}
-	s.Record.undecide(recovery, unsureRecovery)
-	for _, mark := range marks {
-		s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: mark, At: uint64(at)})
+	for _, convict := range v.Ledger.Convicted() {
+		delete(marked, convict)
 	}
-}
-
-// redateRecovery precedes a vote on an entry, which is nil unless it is held. A clock that is behind all its votes is taken to be slow.
-func (s *Signer) redateRecovery(n *chain.Node) {
-	switch {
-	case !s.Record.Recovered(), s.Now < s.Record.recoveredAt():
-	case n != nil && s.Now+clocksDiffer < n.SignedAt().Unix():
-		s.MarkRecovered()
-	case s.Record.Rejects(unsureRecovery):
-		s.dateRecovery(recovery)
-	}
-}
-
-// endRecovery drops the mark once the head is newer, since no forgotten vote can be for an entry that follows it.
-// A slow clock makes an old head look newer, so a vote that the key has cast since must be accepted too.
-func (r *Record) endRecovery(l *chain.Ledger) {
-	if !r.Recovered() || r.Rejects(unsureRecovery) {
-		return
-	}
-	at := r.recoveredAt()
-	accepted := func(b Ballot) bool {
-		return b.Vote.Recovered() && b.Vote.Time().Unix() > at && l.Accepted(chain.Ref{Position: b.Entry.Header.Position, Hash: b.Vote.Entry})
-	}
-	if at < l.Head().SignedAt().Unix() && slices.ContainsFunc(r.Votes, accepted) {
-		r.undecide(recovery)
-	}
+	return Distrust(a) + len(marked)
 }

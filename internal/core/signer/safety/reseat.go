@@ -44,12 +44,12 @@ func (s *Signer) Passes(parent *chain.Node, b Ballot) bool {
 // confirmsSafely is R2.
 func (s *Signer) confirmsSafely(c *candidate) error {
 	switch {
-	case !c.Header.Confirms() || s.Proven(c.parent, Distrust):
+	case !c.Header.Confirms() || s.Proven(c.parent, s.DistrustMarked):
 		return nil
 	case !s.Proven(c.parent, Trust):
 		return fmt.Errorf("%w: it passes over an entry that the old vouchers may have sealed", ErrReseat)
 	case !s.VouchersDestroyed:
-		return fmt.Errorf("%w: no reseat is safe if an admin lies, because the old vouchers may then have sealed an entry "+
+		return fmt.Errorf("%w: no reseat is safe if an admin lies or has lost a vote, because the old vouchers may then have sealed an entry "+
 			"that it passes over", ErrTrustsDenials)
 	}
 	return nil

@@ -256,7 +256,6 @@ func (s *Signer) Vote(e chain.Entry) error {
 		return KeyError{err}
 	}
 	held := s.Ledger.Node(v.Entry)
-	s.redateRecovery(held)
 	news, err := s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{v}}}})
 	if err != nil {
 		return err

@@ -70,10 +70,7 @@ type Tap struct {
 	Shown []string  `json:"shown,omitempty"`
 	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
 	Dismiss []wire.Hash `json:"dismiss,omitempty"`
-	// MayBeOld is the desk's word that its record is a copy, from which no vote may be cast.
-	MayBeOld bool `json:"may_be_old,omitempty"`
-	// Recovered is its word that a copy has been taken for the original.
-	Recovered bool `json:"recovered,omitempty"`
+	Restore
 }
 
 // unattended reports whether the page made the tap by itself.
@@ -127,6 +124,8 @@ type Signed struct {
 	Record     []byte   `json:"record"`
 	Bundle     []byte   `json:"bundle"`
 	Dismissals [][]byte `json:"dismissals"`
+	// Testimony is the answer to restored vouchers, if any asked.
+	Testimony []byte `json:"testimony,omitempty"`
 	// Held says why something approved could not be signed yet.
 	Held string `json:"held"`
 	// AskVouchers means that a vote was held for want of Wallet.Answering. Discard all this, and sign again with that.
@@ -215,23 +214,24 @@ func (w *Wallet) signWith(key wire.Signer, record []byte, taps []Tap) (Signed, e
 	}
 	var needsVouchers bool
 	s.CheckVouchers = func(bool) error { return w.checkRival(s.Ledger, &needsVouchers) }
+	restore := restoreOf(taps)
+	testimony, err := restore.begin(s, key)
+	if err != nil {
+		return Signed{}, err
+	}
 	given, err := decide(s, taps)
 	if err != nil {
 		return Signed{}, err
 	}
-	if slices.ContainsFunc(taps, func(t Tap) bool { return t.Recovered }) {
-		s.MarkRecovered()
-	}
-	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
-	unattended := slices.ContainsFunc(taps, Tap.unattended)
-	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld, Unattended: unattended})
+	unattended := slices.ContainsFunc(taps, Tap.unattended) && !restore.Rotates
+	result, err := s.Sign(signer.Options{MayBeOld: restore.MayBeOld, Unattended: unattended})
 	if err != nil {
 		return Signed{}, err
 	}
-	signed := Signed{Record: w.Key.encodeRecord(s.Record), Answers: given}
+	signed := Signed{Record: w.Key.encodeRecord(s.Record), Answers: given, Testimony: testimony}
 	signed.AskVouchers = needsVouchers && w.Answering == nil
 	refused := errors.Is(result.Held, errRival) && !signed.AskVouchers
-	if refused && unattended && result.Bundle.Empty() { // so that the page tries again
+	if refused && unattended && result.Bundle.Empty() && testimony == nil { // so that the page tries again
 		return Signed{}, result.Held
 	}
 	if !result.Bundle.Empty() {

@@ -4,16 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/seal"
 )
 
 // awaitsTheAdmins checks that a restored voucher has no lease until a quorum has signed at it.
@@ -22,7 +23,7 @@ func (d *device) awaitsTheAdmins() {
 	if m.Helper(); m.run(time.Minute, d.leased) {
 		m.Fatal("it has a lease before the admins have signed")
 	}
-	d.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), d.time().Wall)
+	d.vouchWith(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
 	m.await("it has a lease", 10*time.Second, d.leased)
 }
 
@@ -53,26 +54,24 @@ func (d *device) voteInTurn(n *chain.Node, cast time.Time, admins ...wire.Signer
 }
 
 // opener returns an entry that passes over all that waits.
-func (m *mesh) opener() *chain.Node {
-	return m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("new"))}})
+func (m *mesh) opener(listed ...*chain.Node) *chain.Node {
+	hashes := lists.Map(listed, func(n *chain.Node) wire.Hash { return n.Hash })
+	return m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: hashes}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("new"))}})
 }
 
 func TestAQuorumDoesNotEndorseALogThatMayLackASealedEntry(t *testing.T) {
-	for name, age := range map[string]time.Duration{"a right clock": time.Hour, "a clock that resumed from the backup": 0} {
-		t.Run(name, func(t *testing.T) {
-			m := newMesh(t, 1, 2)
-			g := m.start(gateway(1))
-			g.restore(g.disk.Backup())
-			admins, lost, fresh := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost"))), m.opener()
-			g.voteInTurn(lost, g.time().Wall.Add(-age), admins[0])
-			g.voteInTurn(fresh, g.time().Wall, admins[:5]...)
-			if m.run(time.Minute, g.leased) || g.view.Position > 0 || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "another entry") {
-				t.Fatalf("the four absent admins may have saved the other entry, and it is at %d and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
-			}
-			g.voteInTurn(chaintest.Child(fresh, m.org.Add(newcomer("newer"))), g.time().Wall, admins[5])
-			m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
-		})
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	g.restore(g.disk.Backup())
+	admins, lost := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
+	g.voteInTurn(lost, g.time().Wall, admins[0])
+	g.attendedBy(admins[:5]...)
+	g.voteInTurn(m.opener(lost), g.time().Wall, admins[:5]...)
+	if m.run(time.Minute, g.leased) || g.view.Position > 0 || !g.warns("another entry") || !g.warns(": admin6, admin7, admin8, admin9") {
+		t.Fatalf("the four absent admins may have saved the other entry, and it is at %d and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
 	}
+	g.attendedBy(admins[5])
+	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
 }
 
 func TestAnEntryBehindOneThatWasNeverSavedIsNoRival(t *testing.T) {
@@ -81,8 +80,10 @@ func TestAnEntryBehindOneThatWasNeverSavedIsNoRival(t *testing.T) {
 	g.restore(g.disk.Backup())
 	admins, typo, then := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("typo"))), g.time().Wall.Add(-time.Hour)
 	g.voteInTurn(typo, then, admins[8])
-	g.voteInTurn(chaintest.Child(typo, m.org.Add(newcomer("queued"))), then, admins[:5]...)
-	g.voteInTurn(m.opener(), g.time().Wall, admins[:5]...)
+	queued := chaintest.Child(typo, m.org.Add(newcomer("queued")))
+	g.voteInTurn(queued, then, admins[:5]...)
+	g.attendedBy(admins[:5]...)
+	g.voteInTurn(m.opener(queued), g.time().Wall, admins[:5]...)
 	m.await("it has a lease", 10*time.Second, g.leased)
 }
 
@@ -106,75 +107,99 @@ func TestARestoredVoucherThatOthersLeaseStaysUnprovenThroughARestart(t *testing.
 	}
 }
 
-func TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices(t *testing.T) {
-	for name, c := range map[string]struct {
-		laptops, off, restored int
-		age, untouched, behind time.Duration
-		wakes                  bool
-	}{
-		"all answer":                     {laptops: 4, restored: 1, age: 2 * time.Second, untouched: 4 * time.Second, wakes: true},
-		"the votes precede the restore":  {laptops: 4, age: 10 * time.Second, untouched: 4 * time.Second},
-		"the copy has lain ready":        {laptops: 4, age: 10 * time.Second, untouched: time.Hour},
-		"its clock has resumed":          {laptops: 4, behind: time.Hour},
-		"one is off":                     {laptops: 4, off: 1, age: 2 * time.Second, untouched: 4 * time.Second},
-		"two date votes since the start": {laptops: 4, off: 2, restored: 1, wakes: true},
-		"half are restored":              {laptops: 4, restored: 2, age: 2 * time.Second, untouched: 4 * time.Second},
-		"there is only one":              {laptops: 1},
-		"the votes are stale":            {laptops: 4, age: 2 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := newMesh(t, 1, c.laptops+1)
-			gateways, laptops := m.clinics(1, c.laptops+1)
-			g, on := gateways[0], laptops[:c.laptops-c.off]
-			g.untouched, g.behind = c.untouched, c.behind
-			g.restore(g.disk.Backup())
-			for _, d := range laptops[1:][:c.restored] {
+func TestNoVoteWakesAVoucherWhateverItsDate(t *testing.T) {
+	for _, vouchers := range []int{1, 3} {
+		for _, age := range []time.Duration{time.Hour, 0, -10 * time.Second, -10 * time.Minute} {
+			m := newMesh(t, vouchers, 3)
+			gateways, laptops := m.clinics(vouchers, 3)
+			g := gateways[0]
+			for _, d := range gateways[:min(vouchers, 2)] {
 				d.restore(d.disk.Backup())
 			}
-			m.isolate(append([]*device{g}, on...)...)
-			m.link(g, on...)
-			on[0].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall.Add(-c.age))
-			if m.run(time.Minute, g.leased) != c.wakes || m.run(time.Second, g.atHead) != c.wakes {
-				t.Errorf("leased is %t, and sealed is %t", g.leased(), g.atHead())
+			m.link(g, slices.Concat(gateways[1:], laptops)...)
+			first := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+			laptops[0].voteInTurn(first, g.time().Wall.Add(-age), m.org.Admins[:5]...)
+			m.run(time.Minute, nil)
+			g.voteInTurn(chaintest.Child(first, m.org.Add(newcomer("newer"))), g.time().Wall.Add(-age), m.org.Admins[:5]...)
+			if m.run(11*time.Minute, g.leased) || g.view.Position > 0 {
+				t.Errorf("votes that are %v old have woken one of %d", age, vouchers)
 			}
-		})
+		}
 	}
+}
+
+func TestOneSittingAtALaptopWakesEveryVoucher(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	for i, g := range gateways {
+		g.restore(g.disk.Backup())
+		m.link(g, gateways[max(i-1, 0):i]...) // a line, so that news must be passed on
+	}
+	m.run(time.Second, nil)
+	near, far := laptops[0], laptops[1]
+	m.link(near, gateways[0])
+	if m.run(time.Second, nil); len(far.Challenges(far.time(), wire.Key{})) != 7 {
+		t.Fatalf("the laptop holds %d challenges", len(far.Challenges(far.time(), wire.Key{})))
+	}
+	far.vouchWith(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
+	m.await("all seal and renew", 20*time.Second, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
+	if m.run(time.Second, nil); len(far.Challenges(far.time(), wire.Key{})) > 0 {
+		t.Error("admins are still asked")
+	}
+}
+
+func TestAnswersThatWereLostOnTheWayAreSentAgain(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	gateways, laptops := m.clinics(1, 2)
+	g := gateways[0]
+	g.restore(g.disk.Backup())
+	m.link(g, laptops...)
+	m.run(time.Second, nil)
+	m.isolate(g)
+	laptops[0].attendedBy(m.org.Admins[:5]...)
+	m.tamper = nil
+	laptops[0].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
+	m.await("it has a lease", 10*time.Second, g.leased)
+}
+
+func TestAnAnswerCountsOnlyOnceTheVoucherHasWhatItsAdminHasSeen(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g := m.start(gateway(1))
+	backup, lost := g.disk.Backup(), chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
+	rival := m.opener(lost)
+	m.org.Append(lost.Changes...)
+	g.restore(backup)
+	g.answeredBy(challenge.Testimony{Seen: m.org.Head.Header.Slot}, m.org.Admins[0])
+	g.attendedBy(m.org.Admins[1:5]...)
+	if g.voteInTurn(rival, g.time().Wall, m.org.Admins[1:6]...); m.run(time.Minute, g.leased) || !g.warns("an export of it: admin1") {
+		t.Fatalf("it is at %d, and warns %q", g.view.Position, g.VoucherWarnings(g.time()))
+	}
+	g.take(m.org.History())
+	next := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 2}, Lists: []wire.Hash{rival.Hash}}, chain.Body{Changes: rival.Changes})
+	g.voteInTurn(next, g.time().Wall, m.org.Admins[:5]...)
+	m.await("it has a lease", 10*time.Second, g.leased)
 }
 
 func TestAdminsWithNothingNewToSignWakeAVoucherByAttending(t *testing.T) {
 	m := newMesh(t, 1, 2)
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
-	attend := func(signers ...wire.Signer) (last seal.Attendance, err error) {
-		challenge, _ := g.Challenge()
-		for _, signer := range signers {
-			var voted []wire.Hash
-			for _, n := range g.Ledger().Nodes() {
-				if n.Voted(signer.Public()) {
-					voted = append(voted, n.Hash)
-				}
-			}
-			last, _ = seal.Attend(m.org.Scope, signer, challenge, voted...)
-			err = errors.Join(err, g.TakeAttendance(g.time(), last))
-		}
-		g.drain()
-		return last, err
-	}
 	admins, saved, then := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("saved"))), g.time().Wall.Add(-time.Hour)
 	g.voteInTurn(saved, then, admins[:5]...)
-	earlier, _ := attend(admins[:4]...)
-	if _, err := attend(wire.KeyFromSeed([32]byte{1})); err == nil || m.run(time.Minute, g.leased) {
+	g.attendedBy(admins[:3]...)
+	earlier, _ := g.testify(admins[5], challenge.Testimony{})
+	if _, err := g.testify(wire.KeyFromSeed([32]byte{1}), challenge.Testimony{}); err == nil || m.run(time.Minute, g.leased) {
 		t.Fatal("a stranger has attended, or four admins have woken it")
 	}
 	m.restart(g)
 	g.voteInTurn(chaintest.Child(saved, m.org.Add(newcomer("lost"))), then, admins[0])
-	if _, err := attend(admins[:5]...); err != nil || m.run(time.Minute, g.leased) {
-		t.Fatalf("the four absent admins may have saved the next entry, and leased is %t: %v", g.leased(), err)
+	if g.attendedBy(admins[:5]...); m.run(time.Minute, g.leased) {
+		t.Fatal("it has a lease, though the four absent admins may have saved the next entry")
 	}
-	if g.TakeAttendance(g.time(), earlier) == nil {
+	if g.Answer(g.time(), earlier) == nil {
 		t.Error("it takes an answer from before its restart")
 	}
-	_, _ = attend(admins[5])
+	g.attendedBy(admins[5])
 	m.await("it has a lease", 10*time.Second, g.leased)
 }
 
@@ -185,22 +210,13 @@ func TestAVoteThatWasTakenBackMayHaveCountedBeforeARestore(t *testing.T) {
 	admins, lost := m.org.Admins, chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
 	word, _ := chain.SignWithdrawal(m.org.Scope, admins[0], chain.Withdrawal{Serial: 1, Changes: lost.IDs, Through: lost.Header.Slot})
 	g.take(chain.Bundle{Withdrawals: []chain.Withdrawal{word}})
-	g.voteInTurn(m.opener(), g.time().Wall, admins[:5]...)
-	wakes := func(admin wire.Signer, voted ...wire.Hash) bool {
-		challenge, _ := g.Challenge()
-		a, _ := seal.Attend(m.org.Scope, admin, challenge, voted...)
-		if err := g.TakeAttendance(g.time(), a); err != nil {
-			t.Fatal(err)
-		}
-		g.drain()
-		return m.run(time.Minute, g.leased)
-	}
-	if m.run(time.Minute, g.leased) || wakes(admins[0], lost.Hash) {
+	g.answeredBy(challenge.Testimony{Voted: votesFor(lost)}, admins[0])
+	g.attendedBy(admins[1:5]...)
+	if g.voteInTurn(m.opener(), g.time().Wall, admins[:5]...); m.run(time.Minute, g.leased) {
 		t.Fatal("it has a lease, though the four absent admins may have saved the other entry")
 	}
-	if !wakes(admins[5]) {
-		t.Error("it has no lease, though a sixth admin has shown that they did not")
-	}
+	g.attendedBy(admins[5])
+	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
 }
 
 func TestAdminsWhoRaceAfterAttendingLeaveNoDoubt(t *testing.T) {
@@ -208,37 +224,13 @@ func TestAdminsWhoRaceAfterAttendingLeaveNoDoubt(t *testing.T) {
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	admins, beaten := m.org.Admins[:5], chaintest.Child(m.org.Head, m.org.Add(newcomer("beaten")))
-	attend := func(admin wire.Signer, voted ...wire.Hash) {
-		challenge, _ := g.Challenge()
-		a, _ := seal.Attend(m.org.Scope, admin, challenge, voted...)
-		if err := g.TakeAttendance(g.time(), a); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for _, admin := range admins {
-		attend(admin)
-	}
+	g.attendedBy(admins...)
 	g.voteInTurn(beaten, g.time().Wall, admins[0])
-	attend(admins[0], beaten.Hash)
-	g.voteInTurn(m.opener(), g.time().Wall, admins...)
-	m.await("it has a lease", 10*time.Second, g.leased)
-}
-
-func TestVotesFromElsewhereAreDatedByTheWitnessesClock(t *testing.T) {
-	for _, behind := range []time.Duration{0, time.Hour} {
-		m := newMesh(t, 3, 2)
-		gateways, _ := m.clinics(3, 1)
-		for _, g := range gateways[:2] {
-			g.behind = behind
-			g.restore(g.disk.Backup())
-		}
-		m.link(gateways[2], gateways[:2]...)
-		m.run(5*time.Second, nil)
-		gateways[2].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), gateways[0].time().Wall)
-		if woke := m.run(time.Minute, gateways[0].leased); woke != (behind == 0) {
-			t.Errorf("with votes and clocks that are %v old, leased is %t", behind, woke)
-		}
+	if _, err := g.testify(admins[0], challenge.Testimony{Voted: votesFor(beaten)}); !errors.Is(err, wire.ErrReplayed) {
+		t.Errorf("it is asked again: %v", err)
 	}
+	g.voteInTurn(m.opener(beaten), g.time().Wall, admins...)
+	m.await("it has a lease", 10*time.Second, g.leased)
 }
 
 func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
@@ -246,10 +238,8 @@ func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	admins, fresh := m.org.Admins, m.opener()
-	_, _ = g.Forgot(g.time(), admins[0].Public())
-	g.drain()
-	m.run(time.Second, nil)
-	m.restart(g)
+	g.forgottenBy(admins[0])
+	g.attendedBy(admins[1:5]...)
 	if g.voteInTurn(fresh, g.time().Wall, admins[:5]...); m.run(time.Minute, g.leased) {
 		t.Fatal("it has a lease, though that admin and the four absent ones may have saved an entry")
 	}
@@ -257,22 +247,45 @@ func TestAnAdminWhoseRecordIsOldTooIsNoWitness(t *testing.T) {
 	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
 }
 
-// attendedBy has some admins answer the challenge, each naming its votes that the device holds.
-func (d *device) attendedBy(admins ...wire.Signer) {
+// vouchWith has a quorum answer the challenges that a device holds, and then vote for an entry.
+func (d *device) vouchWith(n *chain.Node) {
+	d.attendedBy(d.m.org.Quorum(n)...)
+	d.approveInTurn(n, d.time().Wall)
+}
+
+// testify has an admin answer the challenges that a device holds. Seen is the device's head unless it is set.
+func (d *device) testify(admin wire.Signer, t challenge.Testimony) (challenge.Answer, error) {
+	if t.Seen == (chain.Slot{}) {
+		t.Seen = d.Ledger().Head().Header.Slot
+	}
+	a, _ := t.Sign(d.m.org.Scope, admin, challenge.Nonces(d.Challenges(d.time(), admin.Public())))
+	defer d.drain()
+	return a, d.Answer(d.time(), a)
+}
+
+func votesFor(entries ...*chain.Node) []challenge.Vote {
+	return lists.Map(entries, func(n *chain.Node) challenge.Vote { return challenge.Vote{Slot: n.Header.Slot, Entry: n.Hash} })
+}
+
+func (d *device) answeredBy(t challenge.Testimony, admins ...wire.Signer) {
 	for _, admin := range admins {
-		var voted []wire.Hash
-		for _, n := range d.Ledger().Nodes() {
-			if n.Voted(admin.Public()) {
-				voted = append(voted, n.Hash)
-			}
-		}
-		challenge, _ := d.Challenge()
-		a, _ := seal.Attend(d.m.org.Scope, admin, challenge, voted...)
-		if err := d.TakeAttendance(d.time(), a); err != nil {
+		if _, err := d.testify(admin, t); err != nil {
 			d.m.Fatal(err)
 		}
-		d.drain()
 	}
+}
+
+// attendedBy has some admins answer, each naming its votes that the device holds.
+func (d *device) attendedBy(admins ...wire.Signer) {
+	for _, admin := range admins {
+		voted := lists.Filter(d.Ledger().Nodes(), func(n *chain.Node) bool { return n.Voted(admin.Public()) })
+		d.answeredBy(challenge.Testimony{Voted: votesFor(voted...)}, admin)
+	}
+}
+
+// forgottenBy has some admins answer from recovered records.
+func (d *device) forgottenBy(admins ...wire.Signer) {
+	d.answeredBy(challenge.Testimony{Recovered: true}, admins...)
 }
 
 func TestOneOfTwoVouchersDoesNotProveTheOtherAlone(t *testing.T) {
@@ -309,13 +322,14 @@ func TestAStolenVoucherAndAStaleLaptopDoNotProveARestoredOne(t *testing.T) {
 	}
 }
 
-func TestRestoredVouchersThatStartLateFollowTheNextChange(t *testing.T) {
+func TestRestoredVouchersThatStartLateNeedAnswersOfTheirOwn(t *testing.T) {
 	m := newMesh(t, 3, 2)
 	gateways, _ := m.clinics(3, 1)
 	first := gateways[0]
 	m.isolate(first)
 	first.restore(first.disk.Backup())
 	signed := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	first.attendedBy(m.org.Admins[:5]...)
 	first.voteInTurn(signed, first.time().Wall, m.org.Admins[:5]...)
 	m.run(time.Minute, nil)
 	for _, g := range gateways[1:] {
@@ -323,10 +337,10 @@ func TestRestoredVouchersThatStartLateFollowTheNextChange(t *testing.T) {
 	}
 	m.tamper = nil
 	m.link(first, gateways[1:]...)
-	if m.run(time.Minute, first.leased) || !strings.Contains(fmt.Sprint(first.VoucherWarnings(first.time())), "one more change") {
+	if m.run(time.Minute, first.leased) || !first.warns("other restored ones still wait") {
 		t.Fatalf("the others may have sealed more since, and leased is %t, with the warnings %q", first.leased(), first.VoucherWarnings(first.time()))
 	}
-	first.voteInTurn(chaintest.Child(signed, m.org.Add(newcomer("newer"))), first.time().Wall, m.org.Admins[:5]...)
+	first.attendedBy(m.org.Admins[:5]...)
 	m.await("all renew", time.Minute, every((*device).leased, gateways...))
 }
 
@@ -341,7 +355,7 @@ func TestSavedRivalsAreSealedOnceNoDeviceHasAcceptedOne(t *testing.T) {
 	second := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: []wire.Hash{first.Hash}}, chain.Body{Changes: first.Changes})
 	g.voteInTurn(first, then, admins[:5]...)
 	g.voteInTurn(second, then, admins[:5]...)
-	if g.attendedBy(admins[:5]...); m.run(time.Minute, g.leased) {
+	if g.attendedBy(admins[:5]...); m.run(time.Minute, g.leased) || !g.warns("afresh later: new (") {
 		t.Fatal("it has a lease, though the new device may have accepted either")
 	}
 	m.isolate(g, laptops[0])
@@ -350,23 +364,6 @@ func TestSavedRivalsAreSealedOnceNoDeviceHasAcceptedOne(t *testing.T) {
 	}
 	m.tamper = nil
 	m.await("it has a lease", 10*time.Second, g.leased)
-}
-
-func TestRestoredVouchersTellEachOtherWhoseRecordIsOld(t *testing.T) {
-	m := newMesh(t, 3, 2)
-	gateways, _ := m.clinics(3, 1)
-	for i, g := range gateways {
-		if g.restore(g.disk.Backup()); i == 0 {
-			_, _ = g.Forgot(g.time(), m.org.Admins[0].Public())
-			g.drain()
-		}
-	}
-	m.link(gateways[1], gateways[0], gateways[2])
-	m.run(10*time.Second, nil)
-	gateways[1].voteInTurn(m.opener(), gateways[1].time().Wall, m.org.Admins[:5]...)
-	if m.run(time.Minute, gateways[1].leased) {
-		t.Error("it has a lease, though that admin and the four absent ones may have saved an entry")
-	}
 }
 
 func TestWhatAKeyKeepsServesABackupOfAnyAge(t *testing.T) {
@@ -403,54 +400,13 @@ func TestAVoucherWhoseDiskOnlyRefusedWritesNeedsOnlyAQuorum(t *testing.T) {
 	}
 }
 
-func TestAVoteSaysThatItsRecordIsOldToAVoucherThatHeardOfNoRecovery(t *testing.T) {
-	m := newMesh(t, 1, 2)
-	g := m.start(gateway(1))
-	g.restore(g.disk.Backup())
-	admins, fresh := m.org.Admins, m.opener()
-	v, _ := chain.SignVote(m.org.Scope, admins[0], fresh.Header, []wire.Hash{chain.TimeMark(g.time().Wall.Unix())}, chain.WithRecoveredMark(nil)...)
-	g.take(records(chain.Record{Entry: fresh.Entry, Votes: []chain.Vote{v}}))
-	if g.voteInTurn(fresh, g.time().Wall, admins[1:5]...); m.run(time.Minute, g.leased) || g.view.Position > 0 {
-		t.Fatal("it has gone on, though that admin and the four absent ones may have saved an entry")
-	}
-	g.attendedBy(admins[5])
-	m.await("a sixth admin has shown that they did not", 10*time.Second, g.leased)
-}
-
-// wakesOnOldVotes restores a sole voucher 5 minutes after admins whose clocks are 10 minutes fast have voted at a laptop, which it meets after a while.
-func wakesOnOldVotes(t *testing.T, while time.Duration) bool {
-	m := newMesh(t, 1, 3)
-	gateways, laptops := m.clinics(1, 3)
-	g := gateways[0]
-	m.isolate(g)
-	laptops[0].approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall.Add(10*time.Minute))
-	m.run(5*time.Minute, nil)
-	g.restore(g.disk.Backup())
-	m.run(while, nil)
-	m.tamper = nil
-	m.link(g, laptops...)
-	return m.run(7*time.Minute, g.leased)
-}
-
-func TestOldVotesByFastClocksDoNotGrowNew(t *testing.T) {
-	if wakesOnOldVotes(t, 0) {
-		t.Error("it has a lease")
-	}
-}
-
 func TestAnEntryThatOnlyARecoveredRecordNamesIsStillInDoubt(t *testing.T) {
 	m := newMesh(t, 1, 2)
 	g := m.start(gateway(1))
 	g.restore(g.disk.Backup())
 	lost := chaintest.Child(m.org.Head, m.org.Add(newcomer("lost")))
-	for _, admin := range m.org.Admins[:5] {
-		challenge, _ := g.Challenge()
-		a, _ := seal.Attend(m.org.Scope, admin, challenge, lost.Hash)
-		a.Recovered = true
-		if err := g.TakeAttendance(g.time(), a); err != nil {
-			t.Fatal(err)
-		}
-	}
+	g.answeredBy(challenge.Testimony{Voted: votesFor(lost), Recovered: true}, m.org.Admins[:5]...)
+	g.attendedBy(m.org.Admins[5:]...)
 	if g.voteInTurn(m.opener(), g.time().Wall, m.org.Admins[4:]...); m.run(time.Minute, g.leased) {
 		t.Error("it has a lease")
 	}
@@ -470,24 +426,15 @@ func TestNoConvictIsAwaitedBeforeTheDevicesAreAsked(t *testing.T) {
 	g.voteInTurn(rival(2*time.Hour), then, convict)
 	g.voteInTurn(rival(3*time.Hour), then, m.org.Admins[5:]...)
 	g.attendedBy(honest...)
-	m.await("it waits only for a thaw", 10*time.Second, func() bool {
-		challenge, _ := g.Challenge()
-		return g.view.Frozen && challenge == wire.Hash{}
-	})
+	m.await("it waits only for a thaw", 10*time.Second, func() bool { return g.view.Frozen && len(g.Challenges(g.time(), wire.Key{})) == 0 })
 }
 
 // passOverAfterARecovery has all the admins attend, and sign a rival of an entry that four had voted for. A fifth has been recovered.
 func (d *device) passOverAfterARecovery(withdrawn *chain.Node) {
 	m := d.m
-	_, _ = d.Forgot(d.time(), m.org.Admins[4].Public())
-	for _, admin := range m.org.Admins[:4] {
-		challenge, _ := d.Challenge()
-		a, _ := seal.Attend(m.org.Scope, admin, challenge, withdrawn.Hash)
-		if err := d.TakeAttendance(d.time(), a); err != nil {
-			m.Fatal(err)
-		}
-	}
-	d.attendedBy(m.org.Admins[4:]...)
+	d.answeredBy(challenge.Testimony{Voted: votesFor(withdrawn)}, m.org.Admins[:4]...)
+	d.forgottenBy(m.org.Admins[4])
+	d.attendedBy(m.org.Admins[5:]...)
 	d.voteInTurn(m.opener(), d.time().Wall, m.org.Admins[:5]...)
 }
 
@@ -505,18 +452,50 @@ func TestARecoveredAdminMayHaveCompletedAWithdrawnEntry(t *testing.T) {
 	}
 }
 
-func TestARecoveryAwaitsNoQuorumThatNeedsAConvict(t *testing.T) {
+func TestAConvictsAnswerRulesNothingOut(t *testing.T) {
 	m := newMesh(t, 1, 2)
-	g, admins := m.start(gateway(1)), m.org.Admins
+	g, admins, fresh := m.start(gateway(1)), m.org.Admins, m.opener()
 	g.restore(g.disk.Backup())
 	for _, name := range []string{"one", "other"} {
-		g.voteInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer(name))), g.time().Wall.Add(-time.Hour), admins[0])
+		g.voteInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer(name))), g.time().Wall, admins[0])
 	}
-	g.attendedBy(admins[:5]...)
-	for _, admin := range admins[5:8] {
-		_, _ = g.Forgot(g.time(), admin.Public())
+	g.answeredBy(challenge.Testimony{}, admins[:5]...)
+	asks := func() bool { return len(g.Challenges(g.time(), wire.Key{})) > 0 }
+	if g.voteInTurn(fresh, g.time().Wall, admins[1:6]...); m.run(time.Minute, nil) || !asks() {
+		t.Fatal("it is proven, though the convict and the four absent admins may have saved an entry")
 	}
-	if awaited, err := g.Forgot(g.time(), admins[8].Public()); len(awaited) > 0 || err != nil {
-		t.Errorf("only four admins can sign, and it awaits %d: %v", len(awaited), err)
+	g.attendedBy(admins[5])
+	m.await("a sixth admin has shown that they did not", 10*time.Second, func() bool { return !asks() })
+}
+
+// The admins have a way on for the entry in doubt, and then save a rival of it in a higher slot.
+func TestVouchersThatTheAdminsHaveProvenSealNoRivalOfAnEntryInDoubt(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	gateways, laptops := m.clinics(4, 2)
+	g, late, faulty, stale, holder := gateways[0], gateways[1], gateways[2], gateways[3], laptops[0]
+	backups := lists.Map(gateways, func(d *device) *store.Memory { return d.disk.Backup() })
+	change := roster.Change{Suffix: "lost.internal"}
+	lost := chaintest.Child(m.org.Head, m.org.Change(change))
+	rival := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: []wire.Hash{lost.Hash}}, chain.Body{Changes: lost.Changes})
+	m.isolate(g, late, faulty, holder)
+	g.voteInTurn(lost, g.time().Wall, m.org.Admins[:5]...)
+	m.await("the laptop accepts it", time.Minute, func() bool { return holder.view.Head == lost.Hash })
+	holder.crash()
+	late.crash()
+	faulty.crash()
+	g.restore(backups[0])
+	g.voteInTurn(lost, g.time().Wall, m.org.Admins[:5]...)
+	g.attendedBy(m.org.Admins[:5]...)
+	g.voteInTurn(rival, g.time().Wall, m.org.Admins[:5]...)
+
+	m.tamper, faulty.disk, late.disk = nil, backups[2], backups[1]
+	late.markRestored()
+	faulty.boot()
+	late.boot()
+	m.link(g, late, faulty, stale)
+	if m.run(time.Minute, func() bool { return stale.view.Head == rival.Hash }) || !g.warns("each of these: "+holder.name) {
+		t.Fatalf("the log is at %d, and the voucher warns %q", stale.view.Position, g.VoucherWarnings(g.time()))
 	}
+	g.take(m.order(holder.name))
+	m.await("a whole roll call has freed it", time.Minute, g.leased)
 }
