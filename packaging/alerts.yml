@@ -76,6 +76,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Accepted entries are not reaching the disk, which may be full."}
 
+      - alert: QmeshWebhookFailing
+        expr: qmesh_failing_webhooks > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An admin would not hear of a theft. Run qmesh status."}
       - alert: QmeshWarning
         expr: qmesh_warnings > 0
         for: 30m

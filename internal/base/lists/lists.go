@@ -1,7 +1,11 @@
 // Package lists has the operations on slices that package slices lacks. None changes its arguments.
 package lists
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // Every reports whether all items satisfy ok.
 func Every[T any](items []T, ok func(T) bool) bool {
@@ -58,4 +62,12 @@ func Map[T, U any](items []T, f func(T) U) []U {
 		made[i] = f(item)
 	}
 	return made
+}
+
+// Few names the first few of some things, and counts the rest.
+func Few(names []string, few int) string {
+	if len(names) <= few {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
 }

@@ -106,6 +106,21 @@ func (s *Session) Request(c roster.Change, open []delegation.Request, taken []ro
 	return delegation.Request{Change: request, Tally: chain.Tally{Change: request.ID()}}, nil
 }
 
+// Logged returns this delegate's edit that came of the same command as c, if the log has lately accepted it and nothing has undone it.
+func (s *Session) Logged(c roster.Change) (request roster.Change, ok bool) {
+	for e := range s.Ledger.Lately() {
+		body, _ := e.Open() // the ledger opened it before taking it
+		for _, logged := range body.Changes {
+			recent := s.now.Sub(time.UnixMilli(logged.Made)) < roster.RequestLifetime // after that, "14d" asks for a later end
+			same := s.repeatsRequest(c, &logged) && (recent || Intent(c) == Intent(logged))
+			if same && len(logged.Edit) > 0 && changesNothing(s.Head.Roster, logged) {
+				return logged, true
+			}
+		}
+	}
+	return request, false
+}
+
 // repeatsRequest reports whether c comes of the same command as one of this delegate's requests. An expiry such as "14d" has moved on with the clock.
 func (s *Session) repeatsRequest(c roster.Change, request *roster.Change) bool {
 	if request.Warrant == nil || request.Warrant.Key != s.rules.Self {

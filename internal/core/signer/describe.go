@@ -147,11 +147,16 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 // Summary is Describe in one line.
 func Summary(r *roster.Roster, c *roster.Change) string { return summarise(Describe(r, c)) }
 
-func summarise(parts []string) string {
-	if len(parts) > 3 {
-		parts = []string{parts[0], parts[1], fmt.Sprintf("and %d more", len(parts)-2)}
+// summarise counts what it leaves out, of which a reason is no part.
+func summarise(lines []string) string {
+	parts := lists.Filter(lines, func(line string) bool { return !strings.HasPrefix(line, "reason: ") })
+	switch {
+	case len(parts) > 3:
+		lines = []string{parts[0], parts[1], fmt.Sprintf("and %d more", len(parts)-2)}
+	case len(lines) > 3:
+		lines = parts
 	}
-	return strings.Join(parts, "; ")
+	return strings.Join(lines, "; ")
 }
 
 type describer struct {

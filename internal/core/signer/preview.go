@@ -94,10 +94,7 @@ func previewEach[T any](p *previewer, parts []T, preview func(T)) {
 
 func some(names []string) string {
 	slices.Sort(names)
-	if len(names) > previewed {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:previewed], ", "), len(names)-previewed)
-	}
-	return strings.Join(names, ", ")
+	return lists.Few(names, previewed)
 }
 
 // networks comes first. If it has more than a screen to say, it keeps the warnings in preference.
@@ -213,7 +210,11 @@ func (p *previewer) removal(key wire.Key) {
 	if !ok {
 		return
 	}
-	p.say("%s is %s in %s", m.Name, m.Addr, some(slices.Clone(m.Networks)))
+	owner := ""
+	if m.Owner != "" {
+		owner = fmt.Sprintf(", owned by %q", m.Owner)
+	}
+	p.say("%s is %s in %s%s", m.Name, m.Addr, some(slices.Clone(m.Networks)), owner)
 	if phones := p.phones(key); phones != "" {
 		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, phones)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -153,8 +152,8 @@ func (s Seals) Check(answers func(wire.Key) bool) error {
 		case len(left) < a.Q():
 			return fmt.Errorf("%w: %sthis leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, s.company(), len(left), a.Q())
 		case len(left)-len(silent) < a.Q():
-			return fmt.Errorf("%w: %sthe new vouchers need %d of %d to answer, and these do not: %.200s",
-				roster.ErrLockout, s.company(), a.Q(), len(left), strings.Join(silent, ", "))
+			return fmt.Errorf("%w: %sthe new vouchers need %d of %d to answer, and these do not: %s",
+				roster.ErrLockout, s.company(), a.Q(), len(left), some(silent))
 		}
 	}
 	return nil

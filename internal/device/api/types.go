@@ -13,6 +13,8 @@ import (
 const (
 	LeaseValid  = "valid"
 	LeaseLapsed = "lapsed"
+	// LeaseSyncing is a lease with time left, which a device that has just started or woken uses once it has tried to sync.
+	LeaseSyncing = "syncing"
 )
 
 // Status is one device's view of itself and the log.
@@ -65,6 +67,8 @@ type Status struct {
 	// LeaseLeft and LeaseLength are in seconds.
 	LeaseLeft   float64 `json:"lease_left"`
 	LeaseLength float64 `json:"lease_length"`
+	// FailingWebhooks counts those that cannot be read or posted to. Each also has a warning.
+	FailingWebhooks int `json:"failing_webhooks,omitempty"`
 	// SecretEpoch counts the rotations up to the newest group secret that is held.
 	SecretEpoch uint64 `json:"secret_epoch"`
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/replica"
@@ -32,7 +33,34 @@ func member(r *roster.Roster, device string) (*roster.Member, error) {
 	if m, ok := policy.Identify(r, device); ok {
 		return m, nil
 	}
-	return nil, fmt.Errorf("%w: no device is called %.80q; see 'qmesh devices'", roster.ErrNotMember, device)
+	return nil, errNoDevice(r, device)
+}
+
+// errNoDevice names a person's devices, if the text is that person.
+func errNoDevice(r *roster.Roster, text string) error {
+	next := "see 'qmesh devices'"
+	if owned := ownedBy(r, text); len(owned) > 0 {
+		next = nameOneOf(owned)
+	} else if kind, _, selects := strings.Cut(text, ":"); selects && (kind == "tag" || kind == "network") {
+		next = "name one device, or test a whole " + kind + " with an assertion in 'qmesh policy check'"
+	}
+	return fmt.Errorf("%w: no device is called %.80q; %s", roster.ErrNotMember, text, next)
+}
+
+func ownedBy(r *roster.Roster, person string) (owned []*roster.Member) {
+	person = strings.Join(strings.Fields(person), " ")
+	for m := range r.Scan() {
+		if m.Owner != "" && strings.EqualFold(m.Owner, person) {
+			kept, _ := r.Member(m.Key)
+			owned = append(owned, kept)
+		}
+	}
+	return owned
+}
+
+func nameOneOf(owned []*roster.Member) string {
+	names := slices.Sorted(slices.Values(lists.Map(owned, func(m *roster.Member) string { return m.Name })))
+	return fmt.Sprintf("name one of %s, which %q owns", lists.Few(names, mostNamed), owned[0].Owner)
 }
 
 // Devices implements api.Service.

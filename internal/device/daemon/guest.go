@@ -100,9 +100,13 @@ func (r *reception) suggest(text string) string {
 	if !admitted {
 		return "phone an admin"
 	}
+	here := func(m *roster.Member) bool { return m.Networks[0] == self.Networks[0] && !v.IsBarred(m.Key) }
+	if owned := r.daemon.personsDevices(text); len(owned) > 0 && lists.Every(owned, here) {
+		return nameOneOf(owned)
+	}
 	var names []string
 	for m := range v.Roster.Scan() {
-		if m.Networks[0] == self.Networks[0] && !v.IsBarred(m.Key) {
+		if here(m) {
 			names = append(names, m.Name)
 		}
 	}
@@ -133,7 +137,7 @@ func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, er
 	d := r.daemon
 	v, now := d.View(), d.cfg.Clock.Now()
 	n := api.NoticeFor{Blocked: true}
-	n.Notice = api.Notice{Name: d.id.Name, Running: true, Removed: v.IsBarred(v.Self), Voucher: v.IsVoucher(v.Self), Lease: api.LeaseLapsed}
+	n.Notice = api.Notice{Name: d.id.Name, Running: true, Removed: v.IsBarred(v.Self), Voucher: v.IsVoucher(v.Self), Lease: d.leaseState(v, now, api.LeaseLapsed)}
 	self, member := v.Member(v.Self)
 	var cause string
 	switch {

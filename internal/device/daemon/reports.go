@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/policy"
@@ -31,6 +32,9 @@ func describeReport(r *roster.Roster, c reports.Claim) api.Report {
 func (d *Daemon) reportable(device string) (*roster.Member, error) {
 	v := d.View()
 	m, err := member(v.Roster, device)
+	if owned := d.personsDevices(device); err != nil && len(owned) == 1 {
+		m, err = owned[0], nil
+	}
 	switch {
 	case v.IsBarred(v.Self):
 		return nil, fmt.Errorf("%w: this device has been removed; report from another, or phone an admin", wire.ErrBarred)
@@ -38,6 +42,15 @@ func (d *Daemon) reportable(device string) (*roster.Member, error) {
 		return nil, fmt.Errorf("%.80s has been removed already; see 'qmesh receipts %[1]s'", device)
 	}
 	return m, err
+}
+
+// personsDevices returns what a report may mean by some text, if that is a person's name and no device's. It leaves out gateways.
+func (d *Daemon) personsDevices(text string) []*roster.Member {
+	v := d.View()
+	if len(policy.Candidates(v.Roster, text)) > 0 {
+		return nil
+	}
+	return lists.Filter(ownedBy(v.Roster, text), func(m *roster.Member) bool { return !v.IsBarred(m.Key) && !v.Roster.IsGateway(m) })
 }
 
 // Report implements api.Service.

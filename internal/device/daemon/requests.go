@@ -27,5 +27,8 @@ func (d *Daemon) Request(_ context.Context, request delegation.Request) error {
 	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) {
 		return none, r.Request(now, request)
 	})
+	if err == nil {
+		d.watchRemoval(request)
+	}
 	return err
 }

@@ -66,7 +66,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	s := api.Status{
 		Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
 		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
-		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
+		Lease: d.leaseState(v, now, lease.State), LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}
 	s.Thresholds.Liars = lease.Tolerates
 	s.Counters.EntriesVerified = stats.Verified
@@ -75,7 +75,8 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	for _, change := range r.Withheld() {
 		s.Unsaved = append(s.Unsaved, signer.ID(&change).Short())
 	}
-	s.Warnings = append(s.Warnings, d.attention.webhookWarnings(d.cfg.Hooks)...)
+	failing := d.attention.webhookWarnings()
+	s.Warnings, s.FailingWebhooks = append(s.Warnings, failing...), len(failing)
 	if err := cmp.Or(d.db.Hung(), d.disk.err); err != nil {
 		s.Warnings = append(s.Warnings, diskWarning(err))
 	}
@@ -116,6 +117,15 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 			"start them, or if they were restored too, have a quorum sign a change at one of them, or if they are gone for good, run 'qmesh reseat' at this device", strings.Join(names(v.Roster, s.Recovering), " and ")))
 	}
 	return s
+}
+
+// leaseState tells a lease that only waits for a sync from one that has lapsed.
+func (d *Daemon) leaseState(v *view.View, now clock.Time, state string) string {
+	sound := now.Boot < v.LeaseEnd && !v.Restored
+	if d.mesh != nil && sound && !v.Settled(now) {
+		return api.LeaseSyncing
+	}
+	return state
 }
 
 func describeLedger(s *api.Status, l *chain.Ledger) {

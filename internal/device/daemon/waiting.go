@@ -40,10 +40,11 @@ type attention struct {
 	notifiers []*notify.Notifier
 	// forLater is set in a command, which leaves its events there.
 	forLater notify.Shelf
+	stalls   *stalls
 }
 
 func newAttention(cfg Config) attention {
-	return attention{stirred: make(chan struct{}, 1), notifiers: notify.New(cfg.Hooks, cfg.NotifyEvery, cfg.Logger)}
+	return attention{stirred: make(chan struct{}, 1), stalls: &stalls{}, notifiers: notify.New(cfg.Hooks, cfg.NotifyEvery, cfg.Logger)}
 }
 
 // pass tells the admins what none of them must be able to do unseen: dismiss a report, suspend or release a device, or complete a removal that others had withdrawn from.
@@ -246,10 +247,10 @@ func describeRequest(r api.Report) string {
 }
 
 // webhookWarnings names each webhook that is failing.
-func (a *attention) webhookWarnings(hooks []notify.Hook) (warnings []string) {
-	for i, n := range a.notifiers {
-		if err := n.Failure(); err != nil {
-			warnings = append(warnings, fmt.Sprintf("the webhook at %s is failing, so an admin has not heard of what waits: %v", hooks[i].Host(), err))
+func (a *attention) webhookWarnings() (warnings []string) {
+	for _, n := range a.notifiers {
+		if warning := n.Warning(); warning != "" {
+			warnings = append(warnings, warning)
 		}
 	}
 	return warnings

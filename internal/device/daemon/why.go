@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -70,9 +71,31 @@ func (d *Daemon) explain(q api.WhyQuery) *diagnosis {
 	return g
 }
 
+// checkEnd refuses a name that means nothing in the log, since "cannot reach" would answer a question that was not asked.
+func (d *Daemon) checkEnd(name string) error {
+	r := d.View().Roster
+	_, host := policy.FindHost(r, name)
+	_, notAddress := netip.ParseAddr(name)
+	isKey := new(wire.Key).UnmarshalText([]byte(name)) == nil
+	own := name == d.id.Name // which the log may not have yet
+	if understood := host || notAddress == nil || isKey || own; understood || r.Len() == 0 {
+		return nil
+	}
+	found := policy.Candidates(r, name)
+	if _, one := policy.Identify(r, name); one || len(found) > 0 && found[0].Member == nil {
+		return nil
+	} else if len(found) > 1 {
+		return policy.Ambiguous(name, found)
+	}
+	return errNoDevice(r, name)
+}
+
 // Why implements api.Service. Only a trial shows that a flow works. Short of
 // that, it asks each daemon on the way what it knows against the flow.
 func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, error) {
+	if err := cmp.Or(d.checkEnd(q.From), d.checkEnd(q.To)); err != nil {
+		return api.Explanation{}, err
+	}
 	g := d.explain(q)
 	switch {
 	case !g.Allowed:

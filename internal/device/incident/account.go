@@ -23,6 +23,10 @@ type Account struct {
 	Gatherer string    `json:"gatherer"`
 	Time     time.Time `json:"time"`
 
+	// Owner is the person who had the device. The log forgets that once it is replaced, and HeirsOwner then has the replacement.
+	Owner      string `json:"owner,omitempty"`
+	HeirsOwner string `json:"replacement_owner,omitempty"`
+
 	Reports []Report `json:"reports"`
 	// Entry is the position of the removal, or 0 while only its order is complete.
 	Entry uint64 `json:"entry"`
@@ -83,6 +87,9 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),
 		Reports: []Report{}, Receipts: []Receipt{}, Joined: labels(r, trace.Joined), Left: labels(r, trace.Left),
 	}
+	if e.Version >= 7 {
+		a.readOwner(r, e.Device)
+	}
 	cutOff := account.Instant(e.Decision.Time)
 	if e.Version < 4 {
 		e.Decision.Time, e.Decision.Signing = 0, nil // so that the entry's votes date the signatures, however late
@@ -128,6 +135,14 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 		a.Delegate = ""
 	}
 	return a, nil
+}
+
+func (a *Account) readOwner(r *roster.Roster, device wire.Key) {
+	if place, _ := r.Place(r.Holder(device)); place.Key == device {
+		a.Owner = place.Owner
+	} else {
+		a.HeirsOwner = place.Owner
+	}
 }
 
 // lastServed returns the latest admins among whom a key was, or nil.
@@ -203,7 +218,7 @@ func (a *Account) Supersedes(old *Account) bool {
 	reports := lists.Every(old.Reports, func(earlier Report) bool { return slices.ContainsFunc(a.Reports, earlier.within) })
 	suspensions := lists.Every(old.Suspensions, func(earlier account.Suspension) bool { return slices.ContainsFunc(a.Suspensions, earlier.Within) })
 	logged := old.Entry == 0 || old.Entry == a.Entry
-	decision := logged && a.Covers(old.Removal)
+	decision := logged && a.Covers(old.Removal) && (old.Owner == "" || old.Owner == cmp.Or(a.Owner, a.HeirsOwner))
 	devices := receipts && a.Reach.covers(old.Reach)
 	return decision && devices && reports && suspensions
 }

@@ -20,7 +20,8 @@ import (
 // Up to version 3, the entry's votes date the signatures, and a retired admin's dismissal and the other removals that are not logged go unsaid.
 // Up to version 4, it has no journals.
 // Up to version 5, it names no delegate, and leaves out the journals and receipts of devices that have been removed.
-const version = 6
+// Up to version 6, it names no owner.
+const version = 7
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {

@@ -51,6 +51,11 @@ func (a *Account) Text() string {
 	line := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) } // a Builder takes anything
 	line("Record of the removal of %s\n\n%s\n", a.Device, a.Outcome())
 	line("device's key\t%s", a.Key)
+	if a.Owner != "" {
+		line("owner\t%s", quoted(a.Owner))
+	} else if a.HeirsOwner != "" {
+		line("owner of its replacement\t%s", quoted(a.HeirsOwner))
+	}
 	line("log\t%s", a.Log)
 	line("gathered\t%s by %s, at entry %d of the log", when(a.Time), a.Gatherer, a.Position)
 	line("\nTimes are in UTC, each by the clock of whoever signed it.")

@@ -28,6 +28,17 @@ const (
 type Hook struct {
 	url, link string
 	transport http.RoundTripper // nil for the network
+	// file is set if the hook is kept in one. If that could not be read, unread says why, and find tries again.
+	file   string
+	unread error
+	find   func() (Hook, error)
+}
+
+// FromFile returns the hook that find reads from a file. If it cannot, the hook's notifier warns of that, keeps what is to be posted, and tries again.
+func FromFile(file string, find func() (Hook, error)) Hook {
+	h, err := find()
+	h.file, h.unread, h.find = file, err, find
+	return h
 }
 
 // NewHook checks a webhook's URL, and that of its page, which may be empty.

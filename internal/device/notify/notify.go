@@ -15,6 +15,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/core/view"
 )
 
@@ -26,6 +27,7 @@ const (
 	longest, longestRoutine = 12, 288
 	// A post that fails is tried again after firstRetry, and then twice as late each time.
 	firstRetry, lastRetry = time.Second, time.Minute
+	rereadEvery           = 2 * time.Second
 	// mostPassing bounds the events that are kept for a hook that is down. The oldest go first.
 	mostPassing = 4096
 )
@@ -80,9 +82,12 @@ func (p *pending) rank() rank {
 
 // A Notifier serves one webhook, so that a slow one delays no other.
 type Notifier struct {
-	hook  Hook
-	every time.Duration
-	log   *slog.Logger
+	// hook is replaced, under mu, only before the first post.
+	hook Hook
+	// shelved is its name on the shelf.
+	shelved string
+	every   time.Duration
+	log     *slog.Logger
 	// Alarms have a lane of their own, where they never wait for a slow post of anything else.
 	alarms, others chan struct{}
 
@@ -100,9 +105,9 @@ type Notifier struct {
 // New returns a notifier for each hook, which does nothing until Run. Those with one server share its limits equally.
 func New(hooks []Hook, every time.Duration, log *slog.Logger) (notifiers []*Notifier) {
 	for _, hook := range hooks {
-		sharers := lists.Filter(hooks, func(other Hook) bool { return other.Host() == hook.Host() })
+		sharers := lists.Filter(hooks, func(other Hook) bool { return other.Host() == hook.Host() || cmp.Or(other.unread, hook.unread) != nil })
 		notifiers = append(notifiers, &Notifier{
-			hook: hook, every: cmp.Or(every, DefaultEvery), log: log, budget: newBudget(len(sharers)),
+			hook: hook, shelved: hook.shelfName(), every: cmp.Or(every, DefaultEvery), log: log, budget: newBudget(len(sharers)),
 			alarms: make(chan struct{}, 1), others: make(chan struct{}, 1), unended: map[string]view.Event{},
 		})
 	}
@@ -149,6 +154,9 @@ func (n *Notifier) wake() {
 func (n *Notifier) Failure() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.hook.unread != nil {
+		return n.hook.unread
+	}
 	for r := range ranks {
 		queue, wait := n.queue(r), n.budget.wait(r, 1)
 		switch {
@@ -161,8 +169,36 @@ func (n *Notifier) Failure() error {
 	return nil
 }
 
+// Warning puts Failure in words, or is empty.
+func (n *Notifier) Warning() string {
+	err := n.Failure()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case err == nil:
+		return ""
+	case n.hook.unread != nil:
+		return fmt.Sprintf("the webhook in %s cannot be read, so an admin would not hear of a theft; the daemon keeps trying: %v", n.hook.file, err)
+	}
+	return fmt.Sprintf("the webhook at %s is failing, so an admin has not heard of what waits: %v", n.hook.Host(), err)
+}
+
+// awaitHook reads the hook's file until it holds one.
+func (n *Notifier) awaitHook(ctx context.Context) {
+	if n.hook.unread != nil {
+		n.log.Warn(n.Warning())
+	}
+	for n.hook.unread != nil && wait.For(ctx, rereadEvery) == nil {
+		found := FromFile(n.hook.file, n.hook.find)
+		n.mu.Lock()
+		n.hook = found
+		n.mu.Unlock()
+	}
+}
+
 // Run posts until ctx ends.
 func (n *Notifier) Run(ctx context.Context) {
+	n.awaitHook(ctx)
 	go n.serve(ctx, n.others, news, reminder, routine)
 	n.serve(ctx, n.alarms, alarm)
 }

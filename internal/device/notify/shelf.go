@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -21,14 +22,36 @@ type Shelf interface {
 
 const shelfPrefix = "unposted/"
 
-// shelfKey names a hook by a hash, since its address is a secret.
-func (n *Notifier) shelfKey() string {
-	return fmt.Sprintf("%s%.8x/", shelfPrefix, sha256.Sum256([]byte(n.hook.url)))
+// shelfName names a hook by a hash, since its address is a secret.
+func (h Hook) shelfName() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(cmp.Or(h.url, h.file))))
+}
+
+func (n *Notifier) shelfKey() string { return shelfPrefix + n.shelved + "/" }
+
+// recallName gives a hook in a file the name that it first had, so that its events outlast a start without that file.
+func (n *Notifier) recallName(shelf Shelf, changes *store.Batch) error {
+	if n.hook.file == "" {
+		return nil
+	}
+	key := "hook-file/" + n.hook.file
+	name, err := shelf.Get(key)
+	if len(name) > 0 {
+		n.shelved = string(name)
+	} else {
+		changes.Put(key, []byte(n.shelved))
+	}
+	return err
 }
 
 // Resume has new notifiers take up what a shelf holds for them, and use it from then on. It drops what was for other hooks.
 func Resume(notifiers []*Notifier, shelf Shelf) error {
 	var changes store.Batch
+	for _, n := range notifiers {
+		if err := n.recallName(shelf, &changes); err != nil {
+			return err
+		}
+	}
 	for pair, err := range shelf.Scan(shelfPrefix) {
 		if err != nil {
 			return err

@@ -106,6 +106,7 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 			v.Unseen = date.Sub(v.Seen)
 		}
 	}
+	v.Release = d.release(m, witnesses, v.Release)
 	for _, w := range witnesses {
 		if lost := time.Unix(min(w.LostUntil, date.Unix()), 0); w.LostUntil > 0 && lost.After(v.Seen) {
 			v.OrLater, v.Unseen = true, min(v.Unseen, date.Sub(lost))
@@ -128,6 +129,20 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 		return v.Release != ""
 	})
 	return v
+}
+
+// release prefers the word of the gateway at which a member checks in now, since any other's may be from before an upgrade.
+// A voucher checks in only with itself, so another's word never counts for it.
+func (d Duties) release(m *roster.Member, witnesses []witness, latest string) string {
+	for _, w := range witnesses {
+		if w.Release != "" && slices.Contains(d.Gateways(m), w.gateway) {
+			return w.Release
+		}
+	}
+	if d.v.IsVoucher(m.Key) {
+		return ""
+	}
+	return latest
 }
 
 // watchedFor bounds Unseen by how long any use of the device would have been noticed.

@@ -228,3 +228,22 @@ func TestADeviceThatNeverChecksInIsUnknownWhileAVoucherIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerGatewaysNoteOfAReleaseDoesNotOutliveAnUpgrade(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(2, 2)})
+	duties, former, own := DutiesIn(&view.View{Roster: org.Head.Roster}), org.Key("clinic-1-gateway"), org.Key("clinic-2-gateway")
+	for name, ifSilent := range map[string]string{"clinic-2-gateway": "", "clinic-2-device-1": "old"} {
+		m, _ := org.Head.Roster.ByName(name)
+		row := func(seen time.Time, release string) []Row {
+			return []Row{{ID: IDOf(m), Seen: seen.Unix(), Release: release}}
+		}
+		books := map[wire.Key][]Row{own: row(start, "new"), former: row(start.Add(time.Minute), "old")}
+		if got := duties.Judge(books, start.Add(day))[m.Key].Release; got != "new" {
+			t.Errorf("%s runs %q", name, got)
+		}
+		delete(books, own)
+		if got := duties.Judge(books, start.Add(day))[m.Key].Release; got != ifSilent {
+			t.Errorf("while its gateway is silent, %s runs %q", name, got)
+		}
+	}
+}

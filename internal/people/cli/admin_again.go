@@ -14,6 +14,12 @@ import (
 func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (roster.Change, error)) error {
 	var item signer.Item
 	c, err := build(s.view.Roster())
+	if s.delegated() { // who is told to run a command again until it is accepted
+		if logged, done := s.view.Logged(c); done {
+			s.printf("%s", logged.ID().Short())
+			return s.tellLogged(ctx, logged.ID(), logged.Base)
+		}
+	}
 	if err == nil {
 		item, err = s.check(ctx, signer.Proposal{Change: c})
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -57,6 +59,29 @@ func (s *sitting) approveReports(ctx context.Context, ids []string) (others []st
 			c.Reason = r.Grounds()
 		}
 		if err := s.remove(ctx, signer.Proposal{Change: c}); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil || len(others) == 0 {
+		return nil, err
+	}
+	return s.approveRequests(ctx, others)
+}
+
+// approveRequests does the same for the delegates' requests to cut a device off, which the agents have yet to put in the queue.
+func (s *sitting) approveRequests(ctx context.Context, ids []string) (others []string, err error) {
+	requests, err := s.svc.Requests(ctx)
+	for _, id := range ids {
+		i := slices.IndexFunc(requests.Open, func(r delegation.Request) bool {
+			return len(id) >= minID && startsID(id, r.Tally.Change) && !lists.Every(r.Change.Remove, s.ledger.Barred)
+		})
+		if i < 0 || slices.ContainsFunc(s.view.Survey().Waiting, func(item signer.Item) bool { return startsID(id, item.Hash()) }) {
+			others = append(others, id)
+			continue
+		}
+		asked := requests.Open[i].Change
+		s.notef("%s asked for this, and too few agents approved. It now takes a quorum of admins.", asked.Warrant.Name)
+		if err := s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: asked.Remove, Reason: asked.Reason}}); err != nil {
 			return nil, err
 		}
 	}

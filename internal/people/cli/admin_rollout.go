@@ -88,6 +88,8 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 		}
 		if errs[i] == nil && !o.skips(approved, row, &members[i]) {
 			errs[i] = o.add(ctx, row, members[i])
+		} else if errs[i] == nil {
+			errs[i] = o.checkNoMore(approved, row, members[i])
 		}
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
@@ -133,6 +135,37 @@ func (o *rollout) skips(r *roster.Roster, row inventory.Row, m *roster.Member) b
 	}
 	o.skipped = append(o.skipped, m.Key)
 	return true
+}
+
+// checkNoMore refuses to skip a row whose device has longer access than the row asks for, or its networks or tags and more. An empty cell asks nothing.
+func (o *rollout) checkNoMore(r *roster.Roster, row inventory.Row, asked roster.Member) error {
+	known, member := r.Member(asked.Key)
+	if !member || cmp.Or(row.Replace, o.defaults.Replace) != "" { // which inherits more
+		return nil
+	}
+	var edit []string
+	ends := cmp.Or(known.Expires, roster.Never)
+	if lasts := !ends.PassedBy(time.Now().Add(time.Minute)); lasts && asked.Expires != 0 && asked.Expires < ends {
+		edit = append(edit, fmt.Sprintf("--expires '%s'", cmp.Or(row.Expires, o.defaults.Expires)))
+	}
+	if more := beyond(known.Networks, asked.Networks); len(more) > 0 && len(row.Networks)+len(o.defaults.Networks) > 0 {
+		edit = append(edit, "--leave "+strings.Join(more, ","))
+	}
+	if more := beyond(known.Tags, asked.Tags); len(more) > 0 {
+		edit = append(edit, "--untag "+strings.Join(more, ","))
+	}
+	if edit == nil {
+		return nil
+	}
+	return fmt.Errorf("%s is a member already, with more access than this gives it: run 'qmesh edit %[1]s' with %s, or bring the row up to date", known.Name, strings.Join(edit, " "))
+}
+
+// beyond returns what a device has besides all that is asked for. One that lacks some of that has been changed since, which skips warns of.
+func beyond(has, asked []string) []string {
+	if len(asked) == 0 || len(lists.Without(asked, has)) > 0 {
+		return nil
+	}
+	return lists.Without(has, asked)
 }
 
 // hasReplaced reports whether a key has taken the place of a device, and no member but its own successor goes by that name.

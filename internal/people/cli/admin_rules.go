@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/policy/policyfile"
@@ -66,6 +67,9 @@ func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, arg
 		return c, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
 			"run 'qmesh rules clear %s' if you mean that", network.Name)
 	}
+	if verb == "add" && network.Open() && lists.Every(rules, func(rule roster.Rule) bool { return isAVisit(network.Name, rule) }) {
+		return c, errVisitCloses(r, network.Name)
+	}
 	c.Networks = []roster.NetworkEdit{network.Edit(rules, verb == "set")}
 	// These sign the whole list, or its difference from a list that a rejection could still take away.
 	whole := verb == "set" || verb == "clear"
@@ -75,6 +79,26 @@ func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, arg
 		return c, s.checkOtherRules(c)
 	}
 	return c, nil
+}
+
+// isAVisit reports whether a rule lets outsiders into a network for a time.
+func isAVisit(network string, rule roster.Rule) bool {
+	outsiders := rule.From.AnyNetwork || rule.From.Network != "" && rule.From.Network != network
+	return outsiders && rule.Starts+rule.Ends != 0
+}
+
+// errVisitCloses gives the rules that keep an open network as it is.
+func errVisitCloses(r *roster.Roster, network string) error {
+	keep := []string{"'any -> any any'"}
+	for _, gateway := range r.Routers() {
+		for _, route := range gateway.Routes {
+			if gateway.In(network) {
+				keep = append(keep, fmt.Sprintf("'any -> %s any'", route))
+			}
+		}
+	}
+	return withNext(fmt.Errorf("%s has no rules yet, so this visit would cut its members off from each other at once, and for good", network),
+		"to keep their access, add %s in the same command, or if you mean to close the network use 'qmesh rules set'", strings.Join(keep, " "))
 }
 
 // checkOtherRules refuses c while another change to the same rules, which this admin has approved, is undecided.

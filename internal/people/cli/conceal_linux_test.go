@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func TestAWebhooksURLLeavesTheCommandLine(t *testing.T) {
 	u := upFlags{hooks: []string{strings.TrimPrefix(last, "notify="), url}}
 	u.config.NotifyEvery = time.Minute
 	hooks, err := u.webhooks(newApp(Env{}))
-	if err != nil || hooks[0] != hooks[1] {
+	if err != nil || !reflect.DeepEqual(hooks[0], hooks[1]) {
 		t.Fatalf("it has the hooks %v (%v)", hooks, err)
 	}
 	if shown, err := os.ReadFile("/proc/self/cmdline"); err != nil || strings.Contains(string(shown), "a-secret-topic") {

@@ -125,7 +125,7 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 		if s.ledger.Barred(key) {
 			s.notef("The order against %s is complete. Follow the cut-off with 'qmesh receipts %s'.", s.ledger.Roster().Label(key), key.Short())
 		} else {
-			s.notef("WARNING: %s is NOT cut off. If it is stolen, run 'qmesh report %[1]s'.", s.ledger.Roster().Label(key))
+			s.notef("WARNING: %s is NOT cut off. This device reports that to the admins, who see it in 'qmesh pending'. If it is stolen, phone one too.", s.ledger.Roster().Label(key))
 		}
 	}
 	if s.ledger.Fate(id, r.Change.Base, s.ledger.Head().Hash) == chain.Landed {

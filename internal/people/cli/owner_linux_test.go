@@ -96,8 +96,9 @@ func TestOnlyTheOwnerReachesADevice(t *testing.T) {
 		owner.run("status", "")
 		root.run("status", "")
 	}
-	commands := []string{"status", "devices", "invite", "watch", "export copy", "import log"}
+	commands := []string{"status --sites", "devices", "invite", "watch", "export copy", "import log"}
 	refused(commands...)
+	colleague.run("status", "") // which tells only that the machine is connected
 
 	// Each file guards itself too, should somebody open up the directory.
 	chmod(t, filepath.Join(owner.dir, "state"), 0o755)

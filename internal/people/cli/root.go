@@ -101,9 +101,9 @@ quorum of admins signs and every device verifies.
 To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+		PersistentPreRunE: func(cmd *cobra.Command, args []string) error {
 			// Cobra checks these after this hook, too late to count as usage.
-			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), a.checkNotBlank(cmd, args))
 			a.started = err == nil
 			return err
 		},
@@ -121,9 +121,10 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "A device is stolen", a.reportCommand())
-	addGroup(root, "Admins", dropNoValue(a.adminCommands())...)
+	addGroup(root, "Admins", a.adminCommands()...)
 	addGroup(root, "Without the mesh", a.exportCommand(), a.importCommand(), a.peerCommand())
 	root.AddCommand(a.versionCommand())
+	dropNoValue(root.Commands())
 	return root
 }
 

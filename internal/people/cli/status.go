@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -25,7 +24,7 @@ func (a *app) statusCommand() *cobra.Command {
 		Short: "Show this device's membership, lease and links",
 		Long: `Shows this device's view: its address, the accepted entry, the time left on its
 lease, and anything that needs a person. It also works while the daemon is down.
-Other users of the machine see only why their connections are refused, if they are.`,
+Other users of the machine see only whether it is connected, and if not, why.`,
 		Example: `  qmesh status
   qmesh status --sites
   qmesh status --json`,
@@ -47,11 +46,8 @@ Other users of the machine see only why their connections are refused, if they a
 					}
 				})
 			})(cmd, args)
-			if runtime.GOOS == "windows" && errors.Is(err, fs.ErrPermission) {
-				return a.guestStatus(cmd.Context())
-			}
-			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {
-				return report(a, n.Notice, func() { a.printNotice(n.Notice) })
+			if errors.Is(err, fs.ErrPermission) && !sites {
+				return a.guestStatus(cmd.Context(), err)
 			}
 			return err
 		},
@@ -60,10 +56,12 @@ Other users of the machine see only why their connections are refused, if they a
 	return a.withJSON(cmd)
 }
 
-// guestStatus also says that all is well, to a user who has no sudo to find that out with.
-func (a *app) guestStatus(ctx context.Context) error {
+// guestStatus answers a user who was refused the daemon's socket, and has no sudo.
+func (a *app) guestStatus(ctx context.Context, refusal error) error {
 	n, err := api.Visit(a.state).Notice(ctx, api.WhyQuery{})
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
+		return refusal
+	} else if err != nil {
 		return err
 	}
 	if len(n.Warnings) > 0 {
@@ -176,6 +174,8 @@ func leaseInWords(s *api.Status) string {
 	switch {
 	case s.Lease == api.LeaseValid:
 		return fmt.Sprintf("valid for %s of %s", span(s.LeaseLeft), span(s.LeaseLength))
+	case s.Lease == api.LeaseSyncing:
+		return fmt.Sprintf("%s left; it has just started or woken, and opens its tunnels once it has asked for news", span(s.LeaseLeft))
 	case !s.Running:
 		return "lapsed, as the daemon is not running"
 	case s.Restored:

@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode"
 
 	"qmesh/internal/base/wire"
 )
@@ -53,35 +52,6 @@ type Problem struct {
 func (p Problem) Error() string { return fmt.Sprintf("line %d: %v", p.Line, p.Err) }
 func (p Problem) Unwrap() error { return p.Err }
 
-type column string
-
-const (
-	request  column = "request"
-	name     column = "name"
-	networks column = "network"
-	tags     column = "tags"
-	routes   column = "routes"
-	expires  column = "expires"
-	via      column = "via"
-	voucher  column = "voucher"
-	owner    column = "owner"
-	replace  column = "replace"
-)
-
-// headings maps a heading's letters, in lower case, to its column.
-var headings = map[string]column{
-	"request": request, "joinrequest": request,
-	"name": name, "devicename": name,
-	"network": networks, "networks": networks,
-	"tag": tags, "tags": tags,
-	"route": routes, "routes": routes,
-	"expires": expires, "expiry": expires, "expirydate": expires,
-	"via":     via,
-	"voucher": voucher,
-	"owner":   owner,
-	"replace": replace, "replaces": replace,
-}
-
 // A Table is a parsed inventory.
 type Table struct {
 	Rows []Row
@@ -121,15 +91,6 @@ func Parse(text string) (Table, error) {
 	return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, maxPreamble)
 }
 
-func columnOf(heading string) column {
-	return headings[strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) {
-			return unicode.ToLower(r)
-		}
-		return -1
-	}, heading)]
-}
-
 func findHeader(r *csv.Reader) []string {
 	for range maxPreamble {
 		// A title may hold a stray quote, so errors above the header don't count.
@@ -155,6 +116,9 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 		} else if !blank(cell) {
 			t.Ignored = append(t.Ignored, strings.TrimSpace(cell))
 		}
+	}
+	if err := h.checkIgnored(t.Ignored); err != nil {
+		return Table{}, Problem{line, err}
 	}
 	for len(t.Rows)+len(t.Problems) <= MaxRows {
 		cells, err := r.Read()

@@ -114,3 +114,25 @@ func TestStrayQuotesMergeNoRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadingIsReadRefusedOrClearlyAnother(t *testing.T) {
+	for _, heading := range []string{"Expires on", "Expiration date", "Expires (YYYY-MM-DD)", "EXPIRY_DATE", "Access ends [UTC]"} {
+		if table, err := Parse("request," + heading + "\nr,2027-03-01\n"); err != nil || table.Rows[0].Expires != "2027-03-01" {
+			t.Errorf("%q gives %+v, %v", heading, table, err)
+		}
+	}
+	for heading, meant := range map[string]column{
+		"Valid until": expires, "End date": expires, "Contract end": expires, "Exipres": expires, "Warranty expiry": expires, "Last day": expires,
+		"Owner email": owner, "Netwrok": networks, "Home network": networks, "Replacement for": replace, "Vouchers": voucher,
+	} {
+		if _, err := Parse("request," + heading + "\nr,x\n"); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), heading) {
+			t.Errorf("%q gives %v", heading, err)
+		}
+		if table, err := Parse("request," + heading + "," + string(meant) + "\nr,x,\n"); err != nil || len(table.Ignored) != 1 {
+			t.Errorf("beside %q, %q gives %+v, %v", meant, heading, table, err)
+		}
+	}
+	if table, err := Parse("request,Asset tag,End user,Serial,Model name,Vendor,Date\nr\n"); err != nil || len(table.Ignored) != 6 {
+		t.Errorf("other columns give %+v, %v", table, err)
+	}
+}

@@ -49,6 +49,7 @@ func Format(s *api.Status) []byte {
 	p.gauge("removed", "1 if this device has learnt of its own removal.", flag(s.Removed))
 	p.gauge("voucher", "1 if this device is a voucher.", flag(s.Voucher))
 	p.gauge("warnings", "Warnings that qmesh status shows.", float64(len(s.Warnings)))
+	p.gauge("failing_webhooks", "Webhooks that cannot be read or posted to, so that an admin would not hear of a theft.", float64(s.FailingWebhooks))
 
 	p.gauge("log_position", "The accepted position.", float64(s.Position))
 	p.gauge("log_lag_entries", "How far ahead the furthest peer claims to be.", ahead(s.Heard, s.Position))

@@ -2,9 +2,11 @@ package policyfile
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -89,31 +91,48 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 	for _, edit := range c.Networks {
 		past := newestFirst[edit.Name]
 		present, _ := r.Network(edit.Name)
-		reverses := func(part roster.NetworkEdit, did func(Undoing) bool) {
-			if i := slices.IndexFunc(past, did); i >= 0 && !earlier[past[i].Index].FromPolicy {
-				part.Name = edit.Name
-				found = append(found, Undoing{past[i].Index, part})
+		// reverses quotes the first of some parts that the last change to have any of them had.
+		reverses := func(parts ...roster.NetworkEdit) {
+			for _, u := range past {
+				if i := slices.IndexFunc(parts, u.had); i >= 0 {
+					u.Part = parts[i]
+					u.Part.Name = edit.Name
+					if !earlier[u.Index].FromPolicy && !slices.ContainsFunc(found, func(o Undoing) bool { return reflect.DeepEqual(o, u) }) {
+						found = append(found, u)
+					}
+					return
+				}
 			}
 		}
+		opening := roster.NetworkEdit{Open: true}
 		for _, rule := range edit.Allow {
-			stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
-			reverses(roster.NetworkEdit{Revoke: []roster.Rule{rule}}, func(u Undoing) bool {
-				return u.Part.Open && (present.Open() || stood) || slices.ContainsFunc(u.Part.Revoke, rule.Equal)
-			})
+			parts := []roster.NetworkEdit{{Revoke: []roster.Rule{rule}}}
+			if stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) }); stood || present.Open() {
+				parts = append(parts, opening)
+			}
+			reverses(parts...)
 		}
 		for _, rule := range edit.Revoke {
 			if !rule.Ends.PassedBy(now) {
-				reverses(roster.NetworkEdit{Allow: []roster.Rule{rule}}, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
+				reverses(roster.NetworkEdit{Allow: []roster.Rule{rule}})
 			}
 		}
 		if edit.Only && len(edit.Allow) == 0 {
-			reverses(roster.NetworkEdit{Open: true}, func(u Undoing) bool { return u.Part.Open })
+			reverses(opening)
 		}
-		if edit.Open {
-			reverses(roster.NetworkEdit{Only: true}, func(u Undoing) bool { return u.Part.EditsRules() })
+		if i := slices.IndexFunc(past, func(u Undoing) bool { return u.Part.EditsRules() }); edit.Open && i >= 0 && !earlier[past[i].Index].FromPolicy {
+			found = append(found, past[i])
 		}
 	}
 	return found
+}
+
+// had reports whether a past edit did all that a part does.
+func (u Undoing) had(part roster.NetworkEdit) bool {
+	among := func(some, all []roster.Rule) bool {
+		return lists.Every(some, func(rule roster.Rule) bool { return slices.ContainsFunc(all, rule.Equal) })
+	}
+	return among(part.Allow, u.Part.Allow) && among(part.Revoke, u.Part.Revoke) && (u.Part.Open || !part.Open)
 }
 
 // asNamedNow returns past rules as a file would mean them today: of a replaced device's successor, or of a removed one's namesake.

@@ -11,7 +11,7 @@ const figure = (title, value, detail, tone = "") =>
   el("div.card", el("p.muted", title), el(`p.figure.${tone}`, value), el("p.muted", detail));
 
 function figures(s) {
-  const valid = s.lease === "valid";
+  const valid = s.lease !== "lapsed"; // one that is syncing has its time left
   const t = s.thresholds;
   const log = s.frozen ? "frozen" : s.saved > s.position ? `${number(s.saved - s.position)} more await a seal` : `head ${s.head.slice(0, 12)}`;
   return el("div.figures",

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,6 +45,8 @@ type Card struct {
 	Answered bool `json:"answered,omitempty"`
 	// Routine means that "Approve all" covers it once it has been on the screen. Nothing that removes a device is.
 	Routine bool `json:"routine,omitempty"`
+	// Unchecked means that its effects and warnings are still to come, and with them its Approve.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Vetted means that it should not be approved until the desk has asked the vouchers.
 	Vetted bool `json:"-"`
 	// Seals are those that the desk must ask about first, if Approve would be the first signature against a voucher.
@@ -65,6 +68,12 @@ type Table struct {
 	ledger  *chain.Ledger
 	sit     signer.Situation
 	admin   string
+	// key, record and spared are what the session began with.
+	key    wire.Key
+	record []byte
+	spared []wire.Key
+	// inTheWay holds the ids of the changes that hold up an approved one.
+	inTheWay map[string]bool
 	reports map[wire.Key][]Report
 	// Notes concern the whole log. Asides do too, but bear on nothing that waits.
 	Notes, Asides []string
@@ -76,38 +85,35 @@ type Table struct {
 	Undelivered chain.Bundle
 }
 
-// Lay needs no secret. Reports are oldest first. Spared holds the devices on which the admin has dismissed one, which a restored record may not know.
-func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spared ...wire.Key) (*Table, error) {
+// LayRemovals is Lay, but leaves every card that does more than cut a device off Unchecked, so that a long queue hides no theft. See Checks.
+// It needs no secret. Reports are oldest first. Spared holds the devices on which the admin has dismissed one, which a restored record may not know.
+func LayRemovals(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spared ...wire.Key) (*Table, error) {
 	s, err := begin(l, shut(admin), record)
 	if err != nil {
 		return nil, err
 	}
 	s.Dismissed(spared)
-	t := &Table{session: s, ledger: l, admin: signer.AdminName(l.Roster().Authority(), admin), reports: map[wire.Key][]Report{}}
+	t := &Table{session: s, ledger: l, key: admin, record: record, spared: spared, admin: signer.AdminName(l.Roster().Authority(), admin), reports: map[wire.Key][]Report{}}
 	newest := map[wire.Key]int{}
 	for i, r := range reports {
 		t.reports[r.Device], newest[r.Device] = append(t.reports[r.Device], r), i+1
 	}
 	sit := s.Survey()
 	t.sit = sit
-	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
-	_, exceptions := s.Routine()
-	inTheWay, together := map[string]bool{}, t.together(sit.Waiting)
+	named, thefts := map[string]bool{}, t.reviewUrgent()
+	t.inTheWay = map[string]bool{}
 	for _, item := range sit.Waiting {
 		for _, o := range item.WaitsFor {
-			inTheWay[o.ID] = true
+			t.inTheWay[o.ID] = true
 		}
 	}
 	for _, item := range sit.Waiting {
-		var exception signer.Exception
-		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
-			exception = exceptions[i]
+		var f *findings
+		if item.Urgent(l) && new(item.Change()).OnlyRemoves() {
+			f = thefts.of(item, nil)
 		}
-		card := t.waiting(item, conflicts[item.Hash()], exception, together[item.ID])
+		card := t.card(item, f)
 		t.Owes = t.Owes || (item.Settled() || item.Seating) && t.owes(item)
-		if inTheWay[item.ID] {
-			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
-		}
 		if named[card.Name] {
 			card.Name = item.ID
 		}
@@ -323,10 +329,10 @@ func (t *Table) closer(c roster.Change, counted int) (status []string) {
 	return status
 }
 
-// waiting lays out an item. The exception is empty unless "approve --all" would leave it out.
-// Moves warns of what it does only together with the others that wait.
-func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception signer.Exception, moves []string) Card {
-	c := item.Change()
+// waiting lays out an item. Without findings, it leaves out the effects and warnings.
+func (t *Table) waiting(item signer.Item, f *findings) Card {
+	c, found := item.Change(), cmp.Or(f, &findings{})
+	conflicts, exception := found.conflicts, found.exception
 	card := t.describe(item, c)
 	signers := item.Signed
 	if card.Needs = item.Needs; card.Urgent && c.OnlyRemoves() { // an order decides no grant
@@ -355,8 +361,8 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 		card.WaitsFor = append(card.WaitsFor, o.ID)
 		card.Status = append(card.Status, o.Explain(item.Needs, "approve it", "reject it", "sign this one into the log")...)
 	}
-	if !card.Removed {
-		t.foretell(&card, c, append(moves, t.session.Suspensions([]signer.Item{item})...)...)
+	if !card.Removed && f != nil {
+		t.foretell(&card, c, append(f.together, t.session.Suspensions([]signer.Item{item})...)...)
 	}
 	for _, conflict := range conflicts {
 		card.Warnings = append(card.Warnings, "This clashes with another change: "+plain(conflict.Text))

@@ -76,7 +76,7 @@ async function showState(asked, state) {
     gone && nothing(`Change ${asked.get("id").slice(0, 12)}, which the notification was about, no longer waits.`)));
   await drawCards();
   const notes = asides && Object.assign(el("details.card", el("summary", `${count(asides.length, "note")} for your IT lead`), asides.map((text) => el("p", text))), { open: Boolean(below.querySelector("details[open]")) });
-  below.replaceChildren(el("div", !asked.has("remove") && [!shown.some((card) => card.approve) && nothing("Nothing waits for you."), notes]));
+  below.replaceChildren(el("div", !asked.has("remove") && [!shown.some((card) => card.approve || card.unchecked) && nothing("Nothing waits for you."), notes]));
   search.show(asked, found, shown[0]);
 }
 
