@@ -137,7 +137,7 @@ func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, er
 	d := r.daemon
 	v, now := d.View(), d.cfg.Clock.Now()
 	n := api.NoticeFor{Blocked: true}
-	n.Notice = api.Notice{Name: d.id.Name, Running: true, Removed: v.IsBarred(v.Self), Voucher: v.IsVoucher(v.Self), Lease: d.leaseState(v, now, api.LeaseLapsed)}
+	n.Notice = api.Notice{Name: d.id.Name, Running: true, Removed: v.IsBarred(v.Self), Voucher: v.IsVoucher(v.Self), Lease: api.LeaseLapsed}
 	self, member := v.Member(v.Self)
 	var cause string
 	switch {
@@ -156,7 +156,7 @@ func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, er
 	case v.Restored:
 		cause = copiedWarning
 	case !v.Settled(now):
-		cause = "this device has just started or woken, and is catching up; try again in a few seconds"
+		n.Lease, cause = api.LeaseSyncing, "this device has just started or woken, and is catching up; try again in a few seconds"
 	default:
 		cause = "this device's lease has lapsed, because it has been out of touch with the other sites for too long, so it refuses connections " +
 			"except between a voucher and its site; check the internet connection, and it renews by itself"

@@ -66,7 +66,10 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	s := api.Status{
 		Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
 		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
-		Lease: d.leaseState(v, now, lease.State), LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
+		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
+	}
+	if sound := lease.Left > 0 && !v.Restored; sound && lease.Settling && d.mesh != nil {
+		s.Lease = api.LeaseSyncing
 	}
 	s.Thresholds.Liars = lease.Tolerates
 	s.Counters.EntriesVerified = stats.Verified
@@ -117,15 +120,6 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 			"start them, or if they were restored too, have a quorum sign a change at one of them, or if they are gone for good, run 'qmesh reseat' at this device", strings.Join(names(v.Roster, s.Recovering), " and ")))
 	}
 	return s
-}
-
-// leaseState tells a lease that only waits for a sync from one that has lapsed.
-func (d *Daemon) leaseState(v *view.View, now clock.Time, state string) string {
-	sound := now.Boot < v.LeaseEnd && !v.Restored
-	if d.mesh != nil && sound && !v.Settled(now) {
-		return api.LeaseSyncing
-	}
-	return state
 }
 
 func describeLedger(s *api.Status, l *chain.Ledger) {
@@ -258,6 +252,7 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
 	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
 	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
+	s.Warnings = append(s.Warnings, d.side.Warnings()...)
 	d.describePair(s)
 	if d.missesItsPhones(v) {
 		s.Warnings = append(s.Warnings, "none of this gateway's phones has been heard since it was rebuilt; "+

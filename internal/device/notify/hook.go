@@ -41,6 +41,9 @@ func FromFile(file string, find func() (Hook, error)) Hook {
 	return h
 }
 
+// Unread returns why a hook's file could not be read, or nil.
+func (h Hook) Unread() error { return h.unread }
+
 // NewHook checks a webhook's URL, and that of its page, which may be empty.
 // Its errors leave the first out, since it often holds a secret.
 func NewHook(target, link string) (Hook, error) {

@@ -49,16 +49,17 @@ func readDeskHook(dir string) (hook deskHook, err error) {
 }
 
 // deskHooks returns what a daemon is to notify for the desk beside it.
-func deskHooks(dir string) ([]notify.Hook, error) {
-	stored, err := readDeskHook(dir)
-	if err != nil || stored.URL == "" {
-		return nil, err
+func deskHooks(dir string) []notify.Hook {
+	if stored, err := readDeskHook(dir); err == nil && stored.URL == "" {
+		return nil
 	}
-	hook, err := notify.NewHook(stored.URL, stored.Link)
-	if err != nil {
-		return nil, err
-	}
-	return []notify.Hook{hook}, nil
+	return []notify.Hook{notify.FromFile(filepath.Join(dir, deskHookFile), func() (notify.Hook, error) {
+		stored, err := readDeskHook(dir)
+		if err != nil {
+			return notify.Hook{}, errors.New(failureLine(err))
+		}
+		return notify.NewHook(stored.URL, stored.Link)
+	})}
 }
 
 // plainArgument is what the service manager passes on as it is.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -135,6 +136,11 @@ func (a *app) serviceFlags(flags []string) (*upFlags, error) {
 	for _, target := range u.hooks {
 		if !strings.Contains(target, "://") && !filepath.IsAbs(target) {
 			err = fmt.Errorf("the service starts in another folder, so give --notify the whole path of %.80q", target)
+		}
+	}
+	for _, hook := range u.config.Hooks {
+		if !errors.Is(hook.Unread(), fs.ErrNotExist) {
+			err = cmp.Or(err, hook.Unread())
 		}
 	}
 	if err = cmp.Or(err, directory.CheckAddrs(u.config.Endpoints)); err != nil {

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -104,45 +102,6 @@ func (u *upFlags) parse(a *app) (err error) {
 	return err
 }
 
-func (u *upFlags) webhooks(a *app) (hooks []notify.Hook, err error) {
-	switch {
-	case u.config.NotifyEvery <= 0:
-		return nil, errors.New("--notify-every must be more than 0")
-	case len(u.links) == 0:
-		u.links = make([]string, len(u.hooks))
-	case len(u.links) != len(u.hooks):
-		return nil, errors.New(`give one --notify-link for each --notify, or "" for one that has no page`)
-	}
-	for i, target := range u.hooks {
-		if _, err := os.Stat(target); filepath.IsAbs(target) && errors.Is(err, fs.ErrNotExist) { // as in a rebuilt state directory
-			a.notef("WARNING: %s is missing, so its admin will not be notified.", target) // care must not stop for this
-			continue
-		}
-		if target, err = a.secretURL(target); err != nil {
-			return nil, err
-		}
-		hook, err := notify.NewHook(target, u.links[i])
-		if err != nil {
-			return nil, err
-		}
-		hooks = append(hooks, hook)
-	}
-	return hooks, nil
-}
-
-// secretURL reads a webhook's URL from a file, since every user can read a command line. A URL in its place is taken as it is.
-func (a *app) secretURL(arg string) (string, error) {
-	if strings.Contains(arg, "://") {
-		a.notef("WARNING: every user of this machine can read a --notify URL as the daemon starts. Put it in a file that only the daemon can read, and give that.")
-		return conceal(arg), nil
-	}
-	text, err := a.readText(arg)
-	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which would show a mistyped URL
-		return "", fmt.Errorf("--notify takes a file that holds a URL that starts with https:// or http://: %w", cause.Err)
-	}
-	return strings.TrimSpace(text), err
-}
-
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
 	for _, text := range texts {
 		v, err := parse(text)
@@ -177,10 +136,7 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	config := u.config
 	config.Dir, config.Logger, config.Abandon = a.state, logger, ctx.Done()
 	config.Version, config.Attended = currentVersion(), u.metrics != ""
-	hooks, err := deskHooks(a.state)
-	if config.Hooks = append(config.Hooks, hooks...); err != nil { // care must not stop for this
-		config.Logger.Error("the desk's admin will not be notified", "cause", failureLine(err))
-	}
+	config.Hooks = append(config.Hooks, deskHooks(a.state)...)
 	if a.Configure != nil {
 		a.Configure(&config)
 	}

@@ -74,7 +74,7 @@ type Table struct {
 	spared []wire.Key
 	// inTheWay holds the ids of the changes that hold up an approved one.
 	inTheWay map[string]bool
-	reports map[wire.Key][]Report
+	reports  map[wire.Key][]Report
 	// Notes concern the whole log. Asides do too, but bear on nothing that waits.
 	Notes, Asides []string
 	// Cards holds what waits: removals, with the newest report first, and then the rest.
