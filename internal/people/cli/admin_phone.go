@@ -64,6 +64,11 @@ phones, see "qmesh add --help".`,
 		if err := a.makePhone(&m, gateway, file, fresh); err != nil {
 			return err
 		}
+		row.Replace = replace
+		if accepted := s.ledger.Roster(); accepted.Has(m.Key) && (&rollout{sitting: s}).skips(accepted, row, &m) { // a delegate's rerun
+			a.notef("The log has %s already. Run 'qmesh phone show %s' and scan the code.", m.Name, file)
+			return nil
+		}
 		c := roster.Change{Add: []roster.Member{m}}
 		if replace != "" {
 			if _, err := s.replacing(ctx, &c, replace, &c.Add[0], false); err != nil {

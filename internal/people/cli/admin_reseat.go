@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -113,8 +112,8 @@ func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bo
 			silent = append(silent, signer.DeviceName(after, key))
 		}
 		if need := mustAnswer(next, status.Recovering); len(next.Vouchers)-len(silent) < need {
-			return fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
-				roster.ErrLockout, need, len(next.Vouchers), strings.Join(silent, ", "))
+			return fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %s",
+				roster.ErrLockout, need, len(next.Vouchers), someOf(silent, 10))
 		}
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/term"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/view"
 )
 
@@ -101,12 +102,7 @@ func count[N int | uint64](n N, noun string) string {
 }
 
 // someOf lists the first few names, and counts the rest.
-func someOf(names []string, few int) string {
-	if len(names) <= few {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
-}
+func someOf(names []string, few int) string { return lists.Few(names, few) }
 
 // orEmpty makes a nil list print as [] in JSON, which scripts can iterate over.
 func orEmpty[T any](list []T) []T {
