@@ -58,7 +58,7 @@ func TestTheFrozenHistoryUsesEveryFieldOfFormat4(t *testing.T) {
 		}
 	}
 	// Only genesis has the first, and only Apply sets the others.
-	for _, field := range []string{"Change.Seats", "Member.Addr", "Member.StandsBy", "Member.Shared", "Member.Dials", "Delegation.ID", "Delegation.Spent"} {
+	for _, field := range []string{"Change.Seats", "Member.Addr", "Member.StandsBy", "Member.Shared", "Member.Dials", "Member.Era", "Delegation.ID", "Delegation.Spent"} {
 		used[field] = true
 	}
 	used["Change.KeepOpen"] = (&roster.Change{KeepOpen: []uint64{0}}).NeedsFormat() > 4

@@ -91,19 +91,15 @@ func (p *Pass) pairBeyond(e End, neighbour *roster.Member) (gateway wire.Key) {
 	return gateway
 }
 
-// followPromotions files the connections of a removed gateway's subnets under its promoted standby, so that they go on.
+// followPromotions files the connections of a removed gateway's subnets under the standby that has them now, so that they go on.
 func (t *flowTable) followPromotions(before, after *roster.Roster) {
 	if slices.Equal(before.Routers(), after.Routers()) {
 		return
 	}
 	t.heirs = map[[4]byte][4]byte{}
 	for _, gateway := range before.Routers() {
-		standby, paired := before.Standby(gateway.Key)
-		if !paired {
-			continue
-		}
-		if place, _ := after.Place(gateway.Key); place.Promoted == standby.Key {
-			t.heirs[gateway.Addr.As4()] = standby.Addr.As4()
+		if heir, ok := after.PromotedFrom(gateway.Key); ok {
+			t.heirs[gateway.Addr.As4()] = heir.Addr.As4()
 		}
 	}
 	if len(t.heirs) == 0 {

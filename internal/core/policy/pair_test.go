@@ -99,6 +99,20 @@ func TestConnectionsFollowTheLead(t *testing.T) {
 	}
 }
 
+func TestASiteThatIsCutOffWhileBothOfAPairAreReplacedKeepsItsConnections(t *testing.T) {
+	s := paired(t, "laptop")
+	s.connect("laptop", "", 9, scannerAt, "gateway")
+	for _, name := range []string{"gateway", "spare"} {
+		swap := s.org.Add(chaintest.Device{Name: "new-" + name})
+		swap.Remove, swap.Replaces = []wire.Key{s.key(name)}, s.key(name)
+		s.change(swap)
+	}
+	s.want("", "new-gateway", s.tcp(scannerAt, 104, "laptop", 9, flagACK))
+	if told := s.resets(); told != nil {
+		t.Errorf("it resets %q", told)
+	}
+}
+
 func TestABatchThatAPromotionOvertakesEndsNoConnection(t *testing.T) {
 	anywhere := func(*roster.Member, netip.Prefix) bool { return true }
 	for self, through := range map[string][2]string{"spare": {"laptop", ""}, "laptop": {"", "spare"}} {

@@ -23,7 +23,7 @@ func (d *draft) add(m Member) error {
 	case d.Format() >= TreeFormat && d.crowded(m.Key):
 		return fmt.Errorf("%w: %d members' keys begin as this one does; join again with new keys", ErrLimit, maxAlike)
 	}
-	m.StandsBy, m.Shared, m.Dials = wire.Key{}, nil, d.firstDials(m.Via)
+	m.StandsBy, m.Shared, m.Dials, m.Era = wire.Key{}, nil, d.firstDials(m.Via), 0
 	if err := d.admit(&m); err != nil {
 		return err
 	}

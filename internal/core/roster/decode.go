@@ -66,6 +66,9 @@ func (d *memberDecoder) decode(record []byte, m *Member) error {
 			r.Require(m.Owner != "")
 		case 13:
 			m.Dials = tunnelKeys(r)
+		case 14:
+			m.Era = r.Uint()
+			r.Require(m.Era != 0)
 		default:
 			r.Require(false)
 		}

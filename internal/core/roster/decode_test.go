@@ -16,7 +16,7 @@ func everyField() []*Member {
 	full := plain
 	full.Name, full.Networks, full.Tags, full.Via = strings.Repeat("n", MaxName), []string{"x", "y"}, []string{"x"}, wire.Key{3}
 	full.StandsBy, full.Shared = wire.Key{4}, []netip.Addr{netip.MustParseAddr("10.0.0.2")}
-	full.Dials = []wire.TunnelKey{{5}, {6}}
+	full.Dials, full.Era = []wire.TunnelKey{{5}, {6}}, 7
 	full.Expires, full.Owner = 1_800_000_000, "Zoë"
 	full.Routes = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("192.168.1.1/32")}
 	return []*Member{&plain, &full}

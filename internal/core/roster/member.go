@@ -59,6 +59,8 @@ type Member struct {
 	// Dials holds the gateway keys that a phone's settings may name: that of the gateway behind which it was put, and then
 	// those of that one's heirs. Apply sets it, from PhoneFormat on. It is empty if they are unknown.
 	Dials []wire.TunnelKey `cbor:"13,keyasint,omitempty" json:",omitempty"`
+	// Era dates a gateway's calls to its phones after those of every machine that has had its keys. Apply sets it, from PhoneFormat on.
+	Era uint64 `cbor:"14,keyasint,omitempty" json:",omitempty"`
 }
 
 // Phone reports whether m runs only WireGuard, and so has no daemon.

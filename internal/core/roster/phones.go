@@ -37,6 +37,15 @@ func (d *draft) laterDials(dials []wire.TunnelKey, heir wire.Key) []wire.TunnelK
 	return slices.Delete(dials, 1, 1+max(0, len(dials)-MaxDials))
 }
 
+// beginEra follows a gateway's taking of phones from another machine. The count of removals has risen since that one's era began.
+func (d *draft) beginEra(gateway wire.Key) {
+	if old, ok := d.Member(gateway); ok && d.Format() >= PhoneFormat {
+		m := *old
+		m.Era = d.Removals().Count
+		d.put(old, &m)
+	}
+}
+
 // DialledKeys returns the keys by which a gateway's phones may know it: those that they began with, and then the others,
 // newest first. It reports false if the log cannot say, as for a phone that was enrolled before PhoneFormat.
 func (r *Roster) DialledKeys(gateway wire.Key) (keys []wire.TunnelKey, complete bool) {

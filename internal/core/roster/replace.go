@@ -135,7 +135,11 @@ func (d *draft) stillFree(routes []netip.Prefix, heir *Member) []netip.Prefix {
 // handOn moves phones and rules to their heirs.
 func (d *draft) handOn(s succession) {
 	for old, heir := range s.gateways {
-		for _, phone := range d.Phones(old) {
+		phones := d.Phones(old)
+		if len(phones) > 0 {
+			d.beginEra(heir)
+		}
+		for _, phone := range phones {
 			moved := *phone
 			moved.Via, moved.Dials = heir, d.laterDials(phone.Dials, heir)
 			d.put(phone, &moved)

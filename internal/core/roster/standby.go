@@ -48,6 +48,20 @@ func (r *Roster) Promoted(key wire.Key) bool {
 	return slices.ContainsFunc(r.settings.Places, func(p *Place) bool { return p.Promoted == key })
 }
 
+// PromotedFrom finds the member that has a removed gateway's routes, if they passed to it from standby to standby.
+func (r *Roster) PromotedFrom(gateway wire.Key) (*Member, bool) {
+	for {
+		place, _ := r.Place(gateway)
+		if place.Promoted == (wire.Key{}) {
+			return nil, false
+		}
+		if heir, ok := r.Member(place.Promoted); ok {
+			return heir, true
+		}
+		gateway = place.Promoted
+	}
+}
+
 // StandsBySince returns the gateway that a member stands by for, or did until a promotion that an earlier roster lacks.
 func (r *Roster) StandsBySince(earlier *Roster, m *Member) (gateway wire.Key, ok bool) {
 	if m.IsStandby() {
@@ -148,6 +162,7 @@ func (d *draft) pair(old *Member, m Member, p Pairing, routes []netip.Prefix) er
 	m.StandsBy = gateway.Key
 	d.put(gateway, &sharing)
 	d.put(old, &m)
+	d.beginEra(gateway.Key) // the standby may bring the dates of another pair
 	return nil
 }
 
@@ -244,6 +259,7 @@ func (d *draft) demote(old *Member, place Place, holder wire.Key) error {
 	}
 	d.handOn(succession{gateways: heirs{old.Key: holder}})
 	if member {
+		heir, _ = d.Member(holder) // whose era may have changed
 		d.giveRoutes(heir, old.Routes, old.Shared)
 	} else if vacant, known := d.Place(holder); known && vacant.Successor == (wire.Key{}) {
 		vacant.Routes, vacant.Shared, vacant.StandsBy = old.Routes, old.Shared, wire.Key{}

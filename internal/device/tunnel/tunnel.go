@@ -310,6 +310,9 @@ func (t *Tunnel) followRoster() {
 		if l := t.filter.Layout(); l != last {
 			last = l
 			t.hasPhones.Store(len(l.Phones(l.Principal)) > 0)
+			if gateway, ok := l.Roster.Member(l.Principal); ok {
+				t.stamps.SetEra(gateway.Era)
+			}
 			t.warn("layout", l.Warnings)
 			t.stack.Refresh()
 			t.reaper.ResetEnded()

@@ -334,6 +334,32 @@ func TestAGatewayWhoseClockIsPutBackStillCallsItsPhonesAfterARestart(t *testing.
 	})
 }
 
+func TestAReplacementCallsAPhoneWhoseLastGatewayHadAFastClock(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		former := chaintest.TunnelKey(1, "old")
+		s := NewStock(t, former)
+		s.Gateway.Sessions().Stamps().Pass(time.Now().Add(24 * time.Hour))
+		s.SendUp(time.Second)
+		if time.Sleep(10 * time.Minute); !s.SendDown(time.Second) {
+			t.Fatal("the gateway cannot reach the phone")
+		}
+		Must(0, s.IpcSet(fmt.Sprintf("public_key=%x\npersistent_keepalive_interval=25\n", former.PublicKey().Bytes())))
+		time.Sleep(time.Second)
+		s.Gateway.Close()
+
+		w := s.Gateway.World
+		swap := w.Org.Add(chaintest.Device{Name: "heir"})
+		swap.Remove, swap.Replaces = []wire.Key{s.Gateway.Member.Key}, s.Gateway.Member.Key
+		w.Change(swap)
+		heir := w.Up("heir", former)
+		heir.Phone.Store(s)
+		s.MoveTo(heir)
+		if time.Sleep(25 * time.Second); !s.SendDown(time.Second) {
+			t.Error("the phone ignores the replacement's call")
+		}
+	})
+}
+
 func TestACallForAPairReplacesOneThatHasGoneUnanswered(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		s := NewStock(t)

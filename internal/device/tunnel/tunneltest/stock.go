@@ -70,9 +70,12 @@ func NewStockWith(t *testing.T, cfg tunnel.Config) *Stock {
 	Must(0, s.IpcSet(fmt.Sprintf("private_key=%x\npublic_key=%x\nendpoint=192.0.2.1:1\nallowed_ip=0.0.0.0/0\n", chaintest.TunnelKey(1, "phone").Bytes(), known)))
 	Must(0, s.Up())
 	go func() {
-		for want := Datagram(s.Gateway.Member.Addr, s.Member.Addr); ; {
+		for {
 			select {
 			case arrived := <-s.TUN.Inbound:
+				s.mu.Lock()
+				want := Datagram(s.Gateway.Member.Addr, s.Member.Addr)
+				s.mu.Unlock()
 				if bytes.Equal(arrived, want) {
 					s.Got.Add(1)
 				}

@@ -14,11 +14,15 @@ type Stamps struct {
 	mu      sync.Mutex
 	last    Stamp
 	ceiling int64
+	// ahead is how many seconds the era adds to every time.
+	ahead int64
 }
 
 const (
 	// headroom is how many seconds a new ceiling is ahead, so that not every call has to be saved.
 	headroom = 5
+	// eraLength is longer, in seconds, than any clock is wrong by.
+	eraLength = 1 << 34
 	// unixEpoch is in the seconds of TAI64.
 	unixEpoch = 0x400000000000000a
 )
@@ -32,11 +36,20 @@ func stampAt(t time.Time) Stamp {
 	return Stamp(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(t.Unix()+unixEpoch)), uint32(t.Nanosecond())))
 }
 
+// SetEra dates the calls from now on after those of every earlier era, such as a dead gateway's whose clock was fast.
+func (s *Stamps) SetEra(era uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ahead = int64(era) * eraLength
+}
+
+func (s *Stamps) inEra(t time.Time) time.Time { return time.Unix(t.Unix()+s.ahead, int64(t.Nanosecond())) }
+
 // Next returns a stamp for one call.
 func (s *Stamps) Next() Stamp {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pass(time.Now().Truncate(time.Millisecond))
+	s.pass(s.inEra(time.Now().Truncate(time.Millisecond)))
 	// A phone compares every bit, so the smallest step will do, and many calls leave the stamps no further ahead.
 	next := time.Unix(int64(binary.BigEndian.Uint64(s.last[:]))-unixEpoch, int64(binary.BigEndian.Uint32(s.last[8:]))).Add(time.Microsecond)
 	s.last = stampAt(next)
@@ -68,11 +81,11 @@ func (s *Stamps) raise(ceiling int64) {
 	s.raised()
 }
 
-// Pass makes the stamps of this run later than t.
+// Pass makes the stamps of this run later than those that a clock gives at t.
 func (s *Stamps) Pass(t time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pass(t.Truncate(time.Microsecond))
+	s.pass(s.inEra(t.Truncate(time.Microsecond)))
 }
 
 func (s *Stamps) pass(t time.Time) {
