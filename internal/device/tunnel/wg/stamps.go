@@ -43,7 +43,9 @@ func (s *Stamps) SetEra(era uint64) {
 	s.ahead = int64(era) * eraLength
 }
 
-func (s *Stamps) inEra(t time.Time) time.Time { return time.Unix(t.Unix()+s.ahead, int64(t.Nanosecond())) }
+func (s *Stamps) inEra(t time.Time) time.Time {
+	return time.Unix(t.Unix()+s.ahead, int64(t.Nanosecond()))
+}
 
 // Next returns a stamp for one call.
 func (s *Stamps) Next() Stamp {
