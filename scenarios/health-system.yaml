@@ -38,4 +38,8 @@ steps:
   - {at: 145s, do: kill, on: [hospital-gateway, "dsl*1-gateway"], for: 25s}
   - {at: 155s, do: pause, on: [town4-gateway, town5-3], for: 10s}
 duration: 195s
+swarm:
+  last_lease: 10s
+  hub_mib: 200
+  phases: {quiet: {hub_cores: 0.1}, calm: {cut_off: 800ms}, faults: {cut_off: 3s}}
 expect: [one-chain, never-lost, quorum, members-only, cut-off, resume, tunnels, integrity]

@@ -28,6 +28,7 @@ func rootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&out.state, "state", "", "keep the daemons' state in `DIR` (default: a temporary one, removed after a run that passes)")
 	root.PersistentFlags().BoolVar(&out.json, "json", false, "print the report as JSON")
 	root.AddCommand(runCommand(out), cutOffCommand(out), checkCommand(out), reachCommand(out))
+	addSwarm(root, out)
 	return root
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,20 +24,25 @@ type output struct {
 	json       bool
 }
 
-// produce makes the directories, calls run, and saves and prints what it gives.
-// A run on a machine other than the first gives no record.
-func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run func(lab.Options) (*record.Record, check.Report, error)) (err error) {
+// options chooses the directories, and sends progress to the command's standard error.
+func (out *output) options(cmd *cobra.Command) (o lab.Options, err error) {
 	if out.dir == "" {
 		if out.dir, err = os.MkdirTemp("", "qmesh-lab-"); err != nil {
-			return err
+			return o, err
 		}
 	}
 	began := time.Now()
-	o := lab.Options{Dir: out.dir, State: out.state, Progress: func(format string, args ...any) {
+	return lab.Options{Dir: out.dir, State: cmp.Or(out.state, filepath.Join(out.dir, "state")), Progress: func(format string, args ...any) {
 		cmd.PrintErrf("[%5.1f s] %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
-	}}
-	if o.State == "" {
-		o.State = filepath.Join(out.dir, "state")
+	}}, nil
+}
+
+// produce calls run, and saves and prints what it gives.
+// A run on a machine other than the first gives no record.
+func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run func(lab.Options) (*record.Record, check.Report, error)) error {
+	o, err := out.options(cmd)
+	if err != nil {
+		return err
 	}
 	r, report, err := run(o)
 	if r != nil {
@@ -54,16 +60,20 @@ func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run fun
 
 func (out *output) save(cmd *cobra.Command, r *record.Record, report check.Report) error {
 	var packed bytes.Buffer
-	encoded, err := json.MarshalIndent(report, "", "  ")
-	text := []byte(report.String())
-	err = errors.Join(err, r.Write(&packed), os.MkdirAll(out.dir, 0o700))
-	for name, content := range map[string][]byte{
+	return errors.Join(r.Write(&packed), out.publish(cmd, report, map[string][]byte{
 		"record.jsonl.gz": packed.Bytes(),
-		"report.txt":      text,
-		"report.json":     encoded,
 		"timeline.svg":    plot.Timeline(r, report),
 		"cutoff.svg":      plot.CutOff(report),
-	} {
+	}))
+}
+
+// publish prints a report, and saves it with those of some files that are not nil.
+func (out *output) publish(cmd *cobra.Command, report fmt.Stringer, files map[string][]byte) error {
+	encoded, err := json.MarshalIndent(report, "", "  ")
+	text := []byte(report.String())
+	files["report.txt"], files["report.json"] = text, encoded
+	err = errors.Join(err, os.MkdirAll(out.dir, 0o700))
+	for name, content := range files {
 		if content != nil {
 			err = errors.Join(err, os.WriteFile(filepath.Join(out.dir, name), content, 0o600))
 		}

@@ -2,13 +2,13 @@
 package builds
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+
+	"qmesh/internal/proof/edit"
 )
 
 // A Release is a commit that users run.
@@ -50,38 +50,15 @@ func (r Release) Build(tb testing.TB, name string) (program string) {
 	return program
 }
 
-// An Edit replaces text that occurs once in a file, which is named from internal/.
-type Edit struct{ File, Old, New string }
+// An Edit names its file from internal/.
+type Edit = edit.Edit
 
-// Overlay returns a file for the go command's -overlay flag, so that the product needs no switch for the edits.
+// Overlay returns a file for the go command's -overlay flag.
 func Overlay(tb testing.TB, edits []Edit) string {
 	tb.Helper()
-	dir, sources := tb.TempDir(), map[string]string{}
-	for _, e := range edits {
-		path := filepath.Join(Root(), "internal", e.File)
-		if _, read := sources[path]; !read {
-			source, err := os.ReadFile(path)
-			check(tb, err)
-			sources[path] = string(source)
-		}
-		if n := strings.Count(sources[path], e.Old); n != 1 {
-			tb.Fatalf("%s holds %q %d times; bring the edit up to date", e.File, e.Old, n)
-		}
-		sources[path] = strings.Replace(sources[path], e.Old, e.New, 1)
-	}
-	write := func(text string) string {
-		f, err := os.CreateTemp(dir, "")
-		check(tb, err)
-		check(tb, f.Close())
-		check(tb, os.WriteFile(f.Name(), []byte(text), 0o600))
-		return f.Name()
-	}
-	for path, source := range sources {
-		sources[path] = write(source)
-	}
-	overlay, err := json.Marshal(struct{ Replace map[string]string }{sources})
+	overlay, err := edit.Overlay(tb.TempDir(), filepath.Join(Root(), "internal"), edits)
 	check(tb, err)
-	return write(string(overlay))
+	return overlay
 }
 
 // Edited builds this tree's cmd/NAME with some edits.

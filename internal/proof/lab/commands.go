@@ -12,6 +12,7 @@ import (
 
 	"qmesh/internal/base/wait"
 	"qmesh/internal/people/adminkey"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 )
 
@@ -63,7 +64,7 @@ func (l *Lab) Run(ctx context.Context, c Command) Result {
 	if c.Stdout != nil {
 		cmd.Stdout = io.MultiWriter(&stdout, c.Stdout)
 	}
-	detach(cmd)
+	proc.Detach(cmd)
 	ran := l.describe(c)
 	if err := n.launch(cmd); err != nil {
 		return Result{Command: c, Exit: -1, Stderr: err.Error()}

@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -78,7 +79,7 @@ func (n *node) powerLoss(s scenario.Step) error {
 func (n *node) standStill() error {
 	err := n.pause()
 	if err == nil && n.process != nil {
-		awaitStopped(n.process.cmd.Process.Pid)
+		proc.AwaitStopped(n.process.cmd.Process.Pid)
 	}
 	return err
 }

@@ -94,24 +94,19 @@ func (l *Lab) act(ctx context.Context, s scenario.Step) (err error) {
 // rewire changes the network. Every machine does so, and the first records it.
 func (l *Lab) rewire(s scenario.Step) error {
 	fault := record.Fault{Verb: string(s.Do), On: s.On, Limits: record.Limits(s.Limits)}
-	var err error
 	switch s.Do {
 	case scenario.Partition:
 		fault.Effect, fault.To, fault.OneWay = record.Cut, s.From, s.OneWay
-		err = l.network.partition(s)
 	case scenario.Heal:
 		fault.Effect = record.Healed
-		l.network.heal(s.On)
 	case scenario.SetUplink:
 		fault.Effect, fault.On = record.Degraded, l.wholeSites(s.On)
-		l.network.setUplink(s)
 	case scenario.Renumber:
 		fault.Effect, fault.On = record.Disturbed, l.wholeSites(s.On)
-		l.network.renumber(s.On)
 	default:
 		fault.Effect = record.Disturbed
-		err = l.network.move(s.On)
 	}
+	err := l.network.rewire(s)
 	if err == nil && l.options.Index == 0 {
 		l.note(record.Event{Kind: record.Faulted, Fault: &fault})
 	}

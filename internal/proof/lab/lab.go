@@ -53,6 +53,7 @@ type Lab struct {
 	network *network
 	org     *organisation
 	doomed  func() map[string]wire.Key
+	hubs    func() []hub
 	// machine holds the machine of each device, and hosting those of each site, its gateway's first.
 	machine []int
 	hosting [][]int
@@ -108,7 +109,7 @@ func open(plan *scenario.Plan, o Options) (*Lab, error) {
 		Plan: plan, options: o, machine: plan.Share(max(len(o.Machines), 1)),
 		byName: map[string]*node{}, requests: map[string]string{}, signing: map[string]*sync.Mutex{},
 	}
-	l.doomed = sync.OnceValue(l.findDoomed)
+	l.doomed, l.hubs = sync.OnceValue(l.findDoomed), sync.OnceValue(l.findHubs)
 	l.hosting = make([][]int, len(plan.Sites))
 	for i, machine := range l.machine {
 		d := &plan.Devices[i]
@@ -128,7 +129,7 @@ func open(plan *scenario.Plan, o Options) (*Lab, error) {
 	if l.journal, err = record.OpenJournal(l.path(journalFile)); err != nil {
 		return nil, err
 	}
-	if l.network, err = openNetwork(l); err != nil {
+	if l.network, err = l.openNetwork(); err != nil {
 		return nil, errors.Join(err, l.journal.Close())
 	}
 	l.stopWatching = l.watchLoad()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -28,7 +29,7 @@ func (l *launcher) launch(cmd *exec.Cmd) error {
 	if trap := l.trap.Load(); trap != nil {
 		return trap.Start(cmd)
 	}
-	return startAsService(cmd, l.cores)
+	return proc.StartAsService(cmd, l.cores)
 }
 
 // Install makes a device's later daemons and commands those of another build of

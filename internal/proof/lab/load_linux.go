@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"qmesh/internal/base/wait"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 )
 
@@ -15,7 +16,7 @@ import (
 func (l *Lab) watchLoad() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
-	cores := allowedCores()
+	cores := proc.AllowedCores()
 	watching.Go(func() {
 		for before, err := readUsage(cores); err == nil && wait.For(ctx, time.Second) == nil; {
 			var now usage

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/scenario"
 	"qmesh/internal/proof/lab/wan"
 )
@@ -30,21 +31,25 @@ type cut struct {
 	block int
 }
 
-func openNetwork(l *Lab) (*network, error) {
+func (l *Lab) openNetwork() (*network, error) {
 	addrs, err := l.sockets()
 	if err != nil {
 		return nil, err
-	}
-	var sites []wan.Site
-	for i, site := range l.Plan.Sites {
-		sites = append(sites, emulated(site.Uplink, len(l.hosting[i])))
 	}
 	var hosts []wan.Host
 	for i, d := range l.Plan.Devices {
 		hosts = append(hosts, wan.Host{Site: d.Site, Real: addrs[i]})
 	}
-	n := &network{plan: l.Plan, hosting: l.hosting}
-	if n.dir, err = os.MkdirTemp(memoryDir, "qmesh-lab-"); err != nil {
+	return l.networkOf(hosts)
+}
+
+func (l *Lab) networkOf(hosts []wan.Host) (n *network, err error) {
+	var sites []wan.Site
+	for i, site := range l.Plan.Sites {
+		sites = append(sites, emulated(site.Uplink, len(l.hosting[i])))
+	}
+	n = &network{plan: l.Plan, hosting: l.hosting}
+	if n.dir, err = os.MkdirTemp(proc.MemoryDir, "qmesh-lab-"); err != nil {
 		return nil, err
 	}
 	if n.WAN, err = wan.Create(n.dir, l.Plan.Seed, sites, hosts); err != nil {
@@ -86,6 +91,23 @@ func emulated(u scenario.Uplink, machines int) wan.Site {
 		Rate: part(u.Kbit), RateUp: part(u.KbitUp), RateDown: part(u.KbitDown),
 		NAT: nats[u.NAT], Forward: u.Forward, NATTimeout: u.NATTimeout, Family: families[u.Family], TCPOnly: u.TCPOnly, TCPPort: u.TCPPort,
 	}
+}
+
+// rewire carries out a step that Rewires.
+func (n *network) rewire(s scenario.Step) error {
+	switch s.Do {
+	case scenario.Partition:
+		return n.partition(s)
+	case scenario.Heal:
+		n.heal(s.On)
+	case scenario.SetUplink:
+		n.setUplink(s)
+	case scenario.Renumber:
+		n.renumber(s.On)
+	default:
+		return n.move(s.On)
+	}
+	return nil
 }
 
 func (n *network) hosts(names []string) []int {

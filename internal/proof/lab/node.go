@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/proof/lab/device"
 	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -135,7 +136,7 @@ func (n *node) spawn() (*process, error) {
 	if n.Threads > 0 {
 		p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", n.Threads))
 	}
-	detach(p.cmd)
+	proc.Detach(p.cmd)
 	stdin, inErr := p.cmd.StdinPipe()
 	stdout, outErr := p.cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {
@@ -274,7 +275,7 @@ func (n *node) suspend(skip time.Duration) error {
 			}
 		}
 	}
-	awaitStopped(p.cmd.Process.Pid)
+	proc.AwaitStopped(p.cmd.Process.Pid)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"qmesh/internal/proof/lab/device"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -66,7 +67,7 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 		if p == nil {
 			return nil
 		}
-		pss, peak := memory(p.cmd.Process.Pid)
+		pss, peak := proc.Memory(p.cmd.Process.Pid)
 		s, err := n.sample(q)
 		if err != nil {
 			if n.live.Load() != p {

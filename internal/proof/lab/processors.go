@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/proof/lab/device"
+	"qmesh/internal/proof/lab/proc"
 )
 
 // throttlePeriod is that of a Linux control group: a daemon may use its share of one at once.
@@ -14,10 +15,10 @@ const throttlePeriod = 100 * time.Millisecond
 
 // shareProcessors gives each device the cores that it is to have to itself, and all other devices the rest.
 func (l *Lab) shareProcessors() error {
-	if _, err := processorTime(os.Getpid()); err != nil && slices.ContainsFunc(l.nodes, func(n *node) bool { return n.CPU > 0 }) {
+	if _, err := proc.Time(os.Getpid()); err != nil && slices.ContainsFunc(l.nodes, func(n *node) bool { return n.CPU > 0 }) {
 		return fmt.Errorf("%w: 'cpu' needs Linux: %w", ErrNotRun, err)
 	}
-	all := allowedCores()
+	all := proc.AllowedCores()
 	rest := all
 	for _, n := range l.nodes {
 		if n.Cores > 0 && n.Cores >= len(rest) {
@@ -40,7 +41,7 @@ func (l *Lab) shareProcessors() error {
 func (n *node) throttle(p *process) {
 	burst := time.Duration(n.CPU * float64(throttlePeriod))
 	for credit, used, at := burst, time.Duration(0), time.Now(); !p.doomed.Load(); time.Sleep(time.Millisecond) {
-		total, err := processorTime(p.cmd.Process.Pid)
+		total, err := proc.Time(p.cmd.Process.Pid)
 		if err != nil {
 			return
 		}

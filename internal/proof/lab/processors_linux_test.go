@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/scenario"
 )
 
 func TestABusyProcessGetsOnlyItsCoreAndItsShare(t *testing.T) {
 	n, p := &node{Device: &scenario.Device{CPU: 0.05}, lab: new(Lab)}, &process{cmd: exec.Command("sh", "-c", "while :; do :; done")}
-	n.cores = allowedCores()[:1]
+	n.cores = proc.AllowedCores()[:1]
 	if err := n.launch(p.cmd); err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +29,7 @@ func TestABusyProcessGetsOnlyItsCoreAndItsShare(t *testing.T) {
 	go n.throttle(p)
 	// A busy machine may let it get ahead, and the debt is then paid off.
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		used, err := processorTime(p.cmd.Process.Pid)
+		used, err := proc.Time(p.cmd.Process.Pid)
 		if err != nil || time.Since(began) > 30*time.Second {
 			t.Fatalf("it used %v in %v: %v", used, time.Since(began), err)
 		}
@@ -39,7 +40,7 @@ func TestABusyProcessGetsOnlyItsCoreAndItsShare(t *testing.T) {
 }
 
 func TestReservedCoresAreNobodyElses(t *testing.T) {
-	all := allowedCores()
+	all := proc.AllowedCores()
 	owner, other := &node{Device: &scenario.Device{Cores: len(all)}}, &node{Device: &scenario.Device{}}
 	l := &Lab{nodes: []*node{other, owner}}
 	if err := l.shareProcessors(); !errors.Is(err, ErrNotRun) {

@@ -55,15 +55,20 @@ func (l *Lab) seed(ctx context.Context) error {
 		if n.Joining {
 			return l.join(ctx, n)
 		}
-		identity := store.Identity{
-			Seed: chaintest.KeySeed(l.Plan.Seed, n.Name), TunnelSeed: [32]byte(chaintest.TunnelKey(l.Plan.Seed, n.Name).Bytes()),
-			Name: n.Name, Endpoints: l.endpoints(n.Device), Invitation: l.invitation(n.Device),
-		}
-		if err := identity.Create(n.state()); err != nil {
-			return err
-		}
-		return copyFile(n.database(), l.template(n.Device))
+		return l.install(n)
 	})
+}
+
+// install writes the state directory of a device that is in the log.
+func (l *Lab) install(n *node) error {
+	identity := store.Identity{
+		Seed: chaintest.KeySeed(l.Plan.Seed, n.Name), TunnelSeed: [32]byte(chaintest.TunnelKey(l.Plan.Seed, n.Name).Bytes()),
+		Name: n.Name, Endpoints: l.endpoints(n.Device), Invitation: l.invitation(n.Device),
+	}
+	if err := identity.Create(n.state()); err != nil {
+		return err
+	}
+	return copyFile(n.database(), l.template(n.Device))
 }
 
 // makeHistory builds the log, and stops wherever some device's copy ends.
@@ -211,13 +216,13 @@ func (l *Lab) invitation(d *scenario.Device) store.Invitation {
 	pin := l.org.pins[d.Behind]
 	in := store.Invitation{Log: l.org.Scope.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
 	var own, others []directory.Hint
-	for i := range l.Plan.Devices {
-		switch gateway := &l.Plan.Devices[i]; {
-		case gateway == d || l.endpoints(gateway) == nil:
+	for _, gateway := range l.hubs() {
+		switch hint := (directory.Hint{Key: gateway.key, Addrs: l.endpoints(gateway.Device)}); {
+		case gateway.Device == d:
 		case gateway.Site == d.Site:
-			own = append(own, l.hint(gateway))
+			own = append(own, hint)
 		default:
-			others = append(others, l.hint(gateway))
+			others = append(others, hint)
 		}
 	}
 	rand.New(rand.NewPCG(l.Plan.Seed, uint64(d.Site))).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -227,8 +232,18 @@ func (l *Lab) invitation(d *scenario.Device) store.Invitation {
 	return in
 }
 
-func (l *Lab) hint(gateway *scenario.Device) directory.Hint {
-	return directory.Hint{Key: l.DeviceKey(gateway.Name).Public(), Addrs: l.endpoints(gateway)}
+type hub struct {
+	*scenario.Device
+	key wire.Key
+}
+
+func (l *Lab) findHubs() (hubs []hub) {
+	for i := range l.Plan.Devices {
+		if d := &l.Plan.Devices[i]; l.Plan.IsHub(d) {
+			hubs = append(hubs, hub{d, l.DeviceKey(d.Name).Public()})
+		}
+	}
+	return hubs
 }
 
 // join runs `qmesh join`, which can be repeated, and keeps the request that it prints.

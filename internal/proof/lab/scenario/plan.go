@@ -51,6 +51,9 @@ func (d *Device) Shares(o *Device) bool {
 	return slices.ContainsFunc(d.Networks, func(network string) bool { return slices.Contains(o.Networks, network) })
 }
 
+// IsHub reports whether a device is a voucher that anyone can reach.
+func (p *Plan) IsHub(d *Device) bool { return d.Voucher && p.Sites[d.Site].Uplink.Open() }
+
 // Device returns the device of that name, or nil.
 func (p *Plan) Device(name string) *Device {
 	if i, ok := p.index[name]; ok {
@@ -90,7 +93,7 @@ func (s Scenario) Plan() (*Plan, error) {
 		return nil, fmt.Errorf("a lease lasts from %v to %v", roster.MinLease, roster.MaxLease)
 	}
 	p := &Plan{Scenario: s, index: map[string]int{}, removed: map[string]bool{}, random: rand.New(rand.NewPCG(s.Seed, 0))}
-	for _, stage := range []func() error{s.History.check, s.Limits.check, p.appoint, p.layOut, p.setUp, p.schedule, p.connect} {
+	for _, stage := range []func() error{s.History.check, s.Limits.check, s.Swarm.check, p.appoint, p.layOut, p.setUp, p.schedule, p.connect} {
 		if err := stage(); err != nil {
 			return nil, err
 		}

@@ -54,6 +54,8 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Limits hold for the whole run.
 	Limits Limits `yaml:"limits"`
+	// Swarm holds the limits that only `qmesh-lab swarm` judges.
+	Swarm SwarmLimits `yaml:"swarm"`
 	// Expect names the verdicts that the run must put to the test.
 	Expect []string `yaml:"expect"`
 }

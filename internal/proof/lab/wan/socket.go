@@ -17,6 +17,7 @@ import (
 	wirepacket "qmesh/internal/network/packet"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/network/udp"
+	"qmesh/internal/proof/lab/mapped"
 )
 
 // A host is one daemon's side of the network.
@@ -43,7 +44,7 @@ func Attach(dir string, index int) (transport.Network, error) {
 		return nil, err
 	}
 	if t.version != tableVersion || index < 0 || index >= MaxHosts || t.host(index).port == 0 {
-		return nil, errors.Join(fmt.Errorf("the network in %s has no host %d", dir, index), unmapTable(t))
+		return nil, errors.Join(fmt.Errorf("the network in %s has no host %d", dir, index), mapped.Close(t))
 	}
 	return newHost(t, index), nil
 }
@@ -79,12 +80,14 @@ func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	s := &socket{host: h, Sorter: transport.NewSorter(udp.Wrap(conn), headerSize), port: cmp.Or(addr.Port(), Listen.Port())}
 	s.sendReal = s.Conns[0].Send
 	for _, conn := range s.Conns {
-		if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
+		if err = errors.Join(conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
 	return s, nil
 }
+
+const socketBuffer = 4 << 20
 
 // A real datagram starts with its stage, its invented source and destination, and
 // the microseconds that it has yet to spend on the sender's uplink. With that, a full
@@ -211,6 +214,7 @@ func (s *socket) frame(f *framer, target int, pk packet, wait time.Duration) {
 	start := len(f.bytes)
 	f.bytes = appendAddr(appendAddr(append(f.bytes, byte(pk.stage)), pk.from), pk.to)
 	f.bytes = append(binary.BigEndian.AppendUint32(f.bytes, uint32(wait.Microseconds())), pk.data...)
+	f.bytes = s.table.appendReceiver(f.bytes, target)
 	f.datagrams = append(f.datagrams, udp.Datagram{Data: f.bytes[start:], To: s.table.host(target).real()})
 }
 

@@ -3,7 +3,10 @@ package wan
 import (
 	"iter"
 	"net/netip"
+	"path/filepath"
 	"sync/atomic"
+
+	"qmesh/internal/proof/lab/mapped"
 )
 
 const (
@@ -25,6 +28,10 @@ type table struct {
 	// The previous release's daemons, which tests of upgrades run, map only what is above.
 	moreSites [MaxSites]siteRow
 	moreHosts [MaxHosts - firstHosts]hostRow
+}
+
+func mapTable(dir string, create bool) (*table, error) {
+	return mapped.Open[table](filepath.Join(dir, tableFile), create)
 }
 
 const firstSites, firstHosts = 1 << 12, 1<<16 - 1
@@ -72,9 +79,11 @@ type siteRow struct {
 }
 
 type hostRow struct {
-	ip    [4]byte
-	port  uint16
-	place atomic.Uint32
+	ip   [4]byte
+	port uint16
+	// packed is set if it shares its real socket, so a datagram for it ends with its number.
+	packed bool
+	place  atomic.Uint32
 	// A packet is dropped if its sender's blockedFrom and its receiver's blockedTo share a bit.
 	blockedFrom, blockedTo atomic.Uint64
 	_                      [32]byte // other hosts read what is above, so keep the counters off its cache line

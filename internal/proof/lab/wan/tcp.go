@@ -173,7 +173,7 @@ type stream struct {
 	// dialler is the host that dialled, and port what it dialled.
 	dialler int
 	port    uint16
-	flight  chan packet
+	flight  chan *packet
 	ctx     context.Context
 	cancel  context.CancelFunc
 }
@@ -193,7 +193,7 @@ func (h *host) endsWith(far int) (e ends) {
 }
 
 func (h *host) newStream(conn net.Conn, far int, remote netip.AddrPort, dialler int, port uint16) *stream {
-	s := &stream{Conn: conn, host: h, far: far, remote: remote, ends: h.endsWith(far), dialler: dialler, port: port, flight: make(chan packet, 256)}
+	s := &stream{Conn: conn, host: h, far: far, remote: remote, ends: h.endsWith(far), dialler: dialler, port: port, flight: make(chan *packet, 256)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go s.deliver()
 	return s
@@ -239,7 +239,7 @@ func (s *stream) Write(b []byte) (int, error) {
 	}
 	h.mu.Unlock()
 	select {
-	case s.flight <- packet{data: bytes.Clone(b), due: time.Now().Add(delay)}:
+	case s.flight <- &packet{data: bytes.Clone(b), due: time.Now().Add(delay)}:
 		return len(b), nil
 	case <-s.ctx.Done():
 		return 0, net.ErrClosed

@@ -22,9 +22,9 @@ import (
 	"sync"
 	"time"
 
-	"qmesh/internal/network/udp"
-
 	"qmesh/internal/network/transport"
+	"qmesh/internal/network/udp"
+	"qmesh/internal/proof/lab/mapped"
 )
 
 // Limits on a network.
@@ -99,6 +99,8 @@ type Host struct {
 	Site int
 	// Real is the IPv4 address and port that it really listens on, for UDP and TCP.
 	Real netip.AddrPort
+	// Packed is set if it shares Real with other hosts of a Pack.
+	Packed bool
 }
 
 // Traffic counts IP bytes.
@@ -158,6 +160,7 @@ func Create(dir string, seed uint64, sites []Site, hosts []Host) (*WAN, error) {
 			return nil, errors.Join(fmt.Errorf("host %d: real address %s is not IPv4", i, host.Real), w.Close())
 		}
 		t.host(i).ip, t.host(i).port = host.Real.Addr().As4(), host.Real.Port()
+		t.host(i).packed = host.Packed
 		if err := w.seat(i, host.Site, 0); err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
@@ -166,7 +169,7 @@ func Create(dir string, seed uint64, sites []Site, hosts []Host) (*WAN, error) {
 }
 
 // Close releases the WAN's own view of the network. Daemons keep theirs.
-func (w *WAN) Close() error { return unmapTable(w.table) }
+func (w *WAN) Close() error { return mapped.Close(w.table) }
 
 // seat gives a host the first free slot of a site.
 func (w *WAN) seat(host, site int, generation uint32) error {
@@ -220,9 +223,10 @@ func (w *WAN) Renumber(site int) { w.table.site(w.sites[site]).generation.Add(1)
 // poke makes a host's socket look at its addresses. A host that is not running reads
 // them when it starts.
 func (w *WAN) poke(host int) {
-	_, _ = w.memory.send(udp.Datagram{Data: []byte{0}, To: w.table.host(host).real()})
+	empty := w.table.appendReceiver([]byte{0}, host)
+	_, _ = w.memory.send(udp.Datagram{Data: empty, To: w.table.host(host).real()})
 	if conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(w.table.host(host).real())); err == nil {
-		_, _ = conn.Write([]byte{0})
+		_, _ = conn.Write(empty)
 		conn.Close()
 	}
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package lab
+
+func (*Lab) watchLoad() (stop func()) { return func() {} }
