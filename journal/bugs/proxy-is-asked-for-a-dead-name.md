@@ -6,5 +6,6 @@
 - **Fix.** Each answer for a name replaces the last. An address that the name no longer leads to is asked for by its numbers.
 - **That was not enough.** A second tester (a model) showed that a name which the hub has given up is never looked up again, and that a name may fail only at the proxy. So a proxy that fails on a name, and does not forbid it, is also asked for the address.
 - **Cost.** While a hub is down, a proxy gets two requests for each try.
-- **Still open.** A proxy that takes over 6 s to refuse the name is never asked for the address. Asking for both at once was not tried: where local DNS gives a block page's address, that page could win. A third tester (a model) showed the same if the proxy forbids the name. The cure for both is to forget a name that has left the hub's endpoints, which is not built.
-- **Tests.** `TestAProxyIsAskedByANameOnlyWhileThatLeadsToTheAddress` and `TestAProxyThatCannotFindANameIsAskedForTheAddress` in `internal/network/transport`.
+- **Nor was that.** A proxy that forbade the old name, or took over 6 s to find it dead, was never asked for the address. The transport was still guessing a name from an address.
+- **The rule.** Each dial now carries the ways in which the hub writes that endpoint today. A name that has left its record is not asked for. If it gives both, both are asked for, 250 ms apart. If it gives only a name, a slow proxy is not raced by the address, since local DNS may have given a block page's.
+- **Test.** `TestAProxyIsAskedForEachWayThatAHubGives` in `internal/network/transport`.

@@ -132,10 +132,13 @@ func (p *webProxy) dial(ctx context.Context, to directory.Target, dial dialFunc)
 		return dialThrough(ctx, proxy, target, to.Addr, dial)
 	}
 	var conn net.Conn
-	if to.Name == "" || p.standsIn(to.Addr.Addr()) {
+	switch {
+	case to.Name == "" || p.standsIn(to.Addr.Addr()):
 		conn, err = ask(ctx, target)
-	} else {
-		conn, err = askBothWays(ctx, target, to, ask)
+	case to.Written:
+		conn, err = dialAny(ctx, []string{target, to.Addr.String()}, ask)
+	default:
+		conn, err = askByName(ctx, target, to.Addr.String(), ask)
 	}
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		p.warnings.Do(func() {
@@ -145,46 +148,16 @@ func (p *webProxy) dial(ctx context.Context, to directory.Target, dial dialFunc)
 	return conn, err
 }
 
-// askBothWays asks for a name, and for its address too if the proxy refuses the name or is slow over it.
-// A ban on the name is an answer, unless the device also gives the address.
-func askBothWays(ctx context.Context, name string, to directory.Target, ask dialFunc) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	patience, giveUp := headStart(ctx)
-	defer giveUp()
-	var byAddress net.Conn
-	var dialling sync.WaitGroup
-	dialling.Go(func() {
-		if <-patience.Done(); ctx.Err() != nil {
-			return
-		}
-		if conn, err := ask(ctx, to.Addr.String()); err == nil {
-			byAddress = conn
-			cancel()
-		}
-	})
+// askByName turns to the address only if the proxy cannot find the name. A ban on the name is an answer,
+// and asking for both at once could let a block page win, if the local name server gave its address.
+func askByName(ctx context.Context, name, address string, ask dialFunc) (net.Conn, error) {
 	conn, err := ask(ctx, name)
-	if status, refused := errors.AsType[proxyRefusal](err); !refused || status.bans() && !to.Written {
-		cancel()
+	if status, refused := errors.AsType[proxyRefusal](err); refused && !status.bans() {
+		if conn, err := ask(ctx, address); err == nil {
+			return conn, nil
+		}
 	}
-	giveUp()
-	dialling.Wait()
-	switch {
-	case byAddress == nil:
-		return conn, err
-	case err == nil:
-		conn.Close()
-	}
-	return byAddress, nil
-}
-
-// headStart returns a context that lasts for as long as the first of two ways is tried alone.
-func headStart(ctx context.Context) (context.Context, context.CancelFunc) {
-	alone := proxyHeadStart
-	if deadline, ok := ctx.Deadline(); ok { // a knock's is short
-		alone = min(alone, time.Until(deadline)/2)
-	}
-	return context.WithTimeout(ctx, alone)
+	return conn, err
 }
 
 // A firstHop is the end of a dial to the proxy, or of a direct one.
@@ -199,7 +172,11 @@ type firstHop struct {
 func reach(ctx context.Context, proxy string, peer netip.AddrPort, dial dialFunc) firstHop {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience, giveUp := headStart(ctx)
+	headStart := proxyHeadStart
+	if deadline, ok := ctx.Deadline(); ok { // a knock's is short
+		headStart = min(headStart, time.Until(deadline)/2)
+	}
+	patience, giveUp := context.WithTimeout(ctx, headStart)
 	defer giveUp()
 	var direct net.Conn
 	var dialling sync.WaitGroup

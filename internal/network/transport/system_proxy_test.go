@@ -143,7 +143,8 @@ func TestAProxyIsAskedForEachWayThatAHubGives(t *testing.T) {
 		"the password is wrong":             {[]directory.Place{named}, "407", "200", []string{name}, false},
 		"the proxy cannot find the name":    {[]directory.Place{named}, "503", "200", []string{name, address}, true},
 		"it says so another way":            {[]directory.Place{named}, "404", "200", []string{name, address}, true},
-		"it is slow to find that out":       {[]directory.Place{named}, "", "200", []string{name, address}, true},
+		"it is slow to find that out":       {[]directory.Place{named, written}, "", "200", []string{name, address}, true},
+		"only local DNS gives the address":  {[]directory.Place{named}, "", "200", []string{name}, false},
 		"it refuses both":                   {[]directory.Place{named, written}, "403", "403", []string{name, address}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
