@@ -52,6 +52,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
 | [slow-gateways](slow-gateways.md) | Why did a gateway hear of a removal 21 s after its laptops? |
 | [tiers](tiers.md) | How does a gateway's work stay the same from 70 devices to 3,000? |
+| [proxies](proxies.md) | How does an order pass the data that an HTTP proxy holds? |
 | [thin-hubs](thin-hubs.md) | What gets an order through a hub whose uplink is full? |
 | [hubs-at-scale](hubs-at-scale.md) | Which hubs get the work among 100,000 devices, and what does a start cost them? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |

@@ -197,7 +197,11 @@ func TestABusyPortStopsNoTunnelAndIsTakenOnceItIsFree(t *testing.T) {
 		}
 	}
 	for _, l := range busy {
-		Must(net.Dial("tcp", l.Addr().String())).Close()
+		if c, err := net.Dial("tcp", l.Addr().String()); err == nil {
+			c.Close()
+		} else if !errors.Is(err, syscall.ECONNRESET) { // the forward leads to a closed port
+			t.Error(err)
+		}
 	}
 }
 
