@@ -193,7 +193,7 @@ func (w *world) upgrade(devices ...*device) {
 func TestAHalfUpgradedMeshSwitches(t *testing.T) {
 	w := newFeatureWorld(t)
 	sites := w.clinics(5, easyNAT, hardNAT)
-	previous := builds.Fourth.Build(t, "qmesh")
+	previous := builds.Previous.Build(t, "qmesh")
 	for _, d := range w.devices {
 		d.release = previous
 	}
@@ -221,13 +221,13 @@ func TestAHalfUpgradedMeshSwitches(t *testing.T) {
 	wait(10)
 	hear = append(hear, w.deafen(dark.phone), w.deafen(sites[3].phone), w.deafen(sites[4].phone))
 	heal := w.cutOff(dark)
-	id := w.propose(desk, []int{1, 2, 3, 4}, "set", "format", "4")
+	id := w.propose(desk, []int{1, 2, 3, 4}, "set", "format", "6")
 	restart := w.inspect(w.hubs[1])
 	w.complete(id, 5, desk)
 	restart()
 	w.awaitLogged(desk, id, 1, 2, 3, 4, 5)
 
-	// The dark site removes its phone in format 3, while the rest complete what waited, and remove another in format 4.
+	// The dark site removes its phone in format 5, while the rest complete what waited, and remove another in format 6.
 	unseen := w.remove(dark.phone, dark.laptop, 1, 2, 3, 4, 5)
 	w.inspect(dark.laptop)()
 	for _, admin := range []int{6, 7, 8, 9} {

@@ -20,13 +20,13 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar")
 }
 
-func TestBesideTheFifthRelease(t *testing.T) {
-	besideRelease(t, builds.Fifth, "previous", "testdata/mixed-switch-5.txtar")
+func TestUpgradeOfALogInFormat3(t *testing.T) {
+	besideRelease(t, builds.Fourth, "previous", "testdata/switch-closes.txtar", "testdata/switch-behind-admins.txtar")
 }
 
-func TestBesideTheFourthRelease(t *testing.T) {
-	besideRelease(t, builds.Fourth, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar", "testdata/switch-closes.txtar",
-		"testdata/switch-behind-admins.txtar", "testdata/going-back.txtar")
+func TestBesideThePreviousRelease(t *testing.T) {
+	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar",
+		"testdata/mixed-files.txtar", "testdata/going-back.txtar")
 }
 
 // besideRelease gives a release's program a name, for scripts that run it as well as this one.
