@@ -54,6 +54,13 @@ A phone's record lists the key of the gateway that it was put behind, and then t
 
 The switch cannot say what an earlier phone dials, since the roster keeps no removed gateway's WireGuard key. So `pair-keys` stays for a clinic that has such a phone, and `edit --via` ends that.
 
+## Dating calls to phones
+
+A phone ignores a call that is dated no later than the last one under the same key. So a gateway's record has an **era**: the count of removed keys when it last took over phones or got a standby. Each era adds 2^34 s to the clock. A replacement follows a removal, so its era is later than its predecessor's, whatever their clocks say.
+
+- **Not the log's position,** which a roster does not know. Dating by the present position would also leave a standby that is one entry behind unable to call.
+- **Not in the phone's record.** The era would fall when the newest phone was removed, and a gateway that had lost its saved dates would be ignored for good.
+
 ## Public subnets
 
 The app's list of addresses is fixed, so the log itself now takes no subnet or range outside the private blocks while any phone is enrolled. A tool's check alone missed a phone that was enrolled while the route waited. The cost is that a mesh with phones cannot take on a LAN with public numbers. Listing the whole internet in the settings would allow it, but the gateway would then carry all of a phone's traffic.

@@ -1,9 +1,8 @@
-# Replacing both of a pair resets a dark site's connections
+# Replacing both of a pair reset a dark site's connections
 
-This is still open.
-
-- **Found by** an independent tester (a model) of gateways with a standby.
-- **How it shows.** A site is cut off through two promotions. On its return its open connection to the scanner is aborted.
-- **Failed attempt.** The gate follows only one promotion. Following the whole chain did not help.
-- **Cause.** Probably the site hears of both removals before it has the entries, so for a moment the subnet has no gateway.
-- **Test.** The script of this name in `e2e/known/testdata/gateway`.
+- **Found by** an independent tester (a model) of standby gateways.
+- **How it showed.** A site had no uplink while both machines of a pair were replaced in turn. When it returned, it reset its open connections to their subnet, though the pair had kept them.
+- **Cause.** The gate followed only one promotion between two rosters.
+- **Fix.** It follows the log's record from standby to standby, in any format.
+- **Rejected.** Filing connections under the subnet's id would also carry them over to a lone replacement, which has no note of them, so that neither end would be told.
+- **Test.** `TestASiteThatIsCutOffWhileBothOfAPairAreReplacedKeepsItsConnections` in `internal/core/policy`.
