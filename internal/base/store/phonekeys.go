@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"qmesh/internal/base/wire"
@@ -18,6 +19,17 @@ const formerKeysFile = "former-keys"
 
 // MaxFormerKeys bounds them, since each takes a WireGuard device.
 const MaxFormerKeys = 8
+
+// PickKeys returns those of some keys whose public halves are wanted, in that order, and no more than a gateway can save.
+func PickKeys(keys []*ecdh.PrivateKey, wanted []wire.TunnelKey) (picked []*ecdh.PrivateKey) {
+	for _, public := range wanted {
+		i := slices.IndexFunc(keys, func(key *ecdh.PrivateKey) bool { return wire.TunnelKeyOf(key) == public })
+		if i >= 0 && len(picked) < MaxFormerKeys && !slices.Contains(picked, keys[i]) {
+			picked = append(picked, keys[i])
+		}
+	}
+	return picked
+}
 
 // FormatKeys writes WireGuard private keys as "wg genkey" does, one to a line.
 func FormatKeys(keys ...*ecdh.PrivateKey) string {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/ecdh"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/daemon"
 )
 
 // gatewayKeys returns the keys that this device's phones may know it by, its own first.
@@ -20,6 +23,25 @@ func (a *app) gatewayKeys() ([]*ecdh.PrivateKey, error) {
 	}
 	former, err := store.LoadFormerKeys(a.state)
 	return append([]*ecdh.PrivateKey{id.TunnelKey()}, former...), err
+}
+
+// dialledKeys leaves out of gatewayKeys those that the log says no phone dials.
+func (a *app) dialledKeys(ctx context.Context, keys []*ecdh.PrivateKey) ([]*ecdh.PrivateKey, error) {
+	svc, err := a.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer svc.Close()
+	l, err := daemon.LoadLedger(ctx, svc)
+	if err != nil {
+		return nil, err
+	}
+	if self, member := l.Roster().ByTunnel(wire.TunnelKeyOf(keys[0])); member {
+		if dialled, complete := l.Roster().DialledKeys(l.Roster().Principal(self).Key); complete {
+			return store.PickKeys(keys, append([]wire.TunnelKey{self.Tunnel}, dialled...)), nil
+		}
+	}
+	return keys, nil
 }
 
 func (a *app) phoneBackupCommand() *cobra.Command {
@@ -34,8 +56,11 @@ Whoever has the file can pose as this gateway to its phones. It cannot be used t
 join the mesh.`,
 		Example: "  qmesh phone backup /media/stick/clinic-a.gateway",
 		Args:    operands("FILE"),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			keys, err := a.gatewayKeys()
+			if err == nil && len(keys) > store.MaxFormerKeys {
+				keys, err = a.dialledKeys(cmd.Context(), keys)
+			}
 			if err != nil {
 				return err
 			}

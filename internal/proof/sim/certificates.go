@@ -23,15 +23,20 @@ func (a *admin) byHand(head *chain.Node, victim *node) chain.Bundle {
 	return chain.Bundle{Orders: []chain.Order{chaintest.Sign(a.w.scope, head, a.Key, []wire.Key{victim.key})}}
 }
 
-// switchFormat has the admins switch the log to certificates, perhaps while one desk is cut off.
+// switchFormat has the admins switch the log to certificates, or if it began with them to the newest format, perhaps while one desk is cut off.
 func (w *world) switchFormat() {
-	if far := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.mayVouch }); far != nil && !w.oracle.certifies() && w.chance(0.5) {
+	format := uint64(chain.CertificateFormat)
+	if w.Format >= format {
+		format = roster.LatestFormat
+	}
+	switched := func() bool { return w.oracle.head().Header.Format >= format }
+	if far := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.mayVouch }); far != nil && !switched() && w.chance(0.5) {
 		w.say("%s is cut off", far.name)
 		w.net.split([]*node{far}, false)
 	}
-	if at := one(w, w.nodes, (*node).usable); at != nil && !w.oracle.certifies() {
-		allWant(some(w, w.admins, (*admin).present), at, signer.Proposal{Change: roster.Change{Format: chain.CertificateFormat}})
-		w.waitFor(5*time.Second, w.oracle.certifies)
+	if at := one(w, w.nodes, (*node).usable); at != nil && !switched() {
+		allWant(some(w, w.admins, (*admin).present), at, signer.Proposal{Change: roster.Change{Format: format}})
+		w.waitFor(5*time.Second, switched)
 	}
 }
 

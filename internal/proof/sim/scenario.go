@@ -118,6 +118,9 @@ const Switching = 10 * Bounded
 // Unswitched and Certifying, added to any lower seed, run its scenario in format 3 and in format 4.
 const Unswitched, Certifying = 2 * Switching, 3 * Switching
 
+// Upgrading, added to any lower seed, begins its scenario in format 5, and switches to the newest during the storm.
+const Upgrading = 4 * Switching
+
 func scenarioFor(seed uint64, rng *rand.Rand) scenario {
 	s := stormFor(seed%Switching, rng)
 	switch seed / Switching * Switching {
@@ -127,6 +130,8 @@ func scenarioFor(seed uint64, rng *rand.Rand) scenario {
 		s.Format = chain.HeardFormat
 	case Certifying:
 		s.Format = chain.CertificateFormat
+	case Upgrading:
+		s.Format, s.Switch = roster.MergeFormat, !s.Wild
 	}
 	return s
 }

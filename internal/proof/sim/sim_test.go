@@ -76,6 +76,7 @@ func TestSeeds(t *testing.T) {
 				}
 				if seed%20 == 10 && seed < Bounded && *format == 0 {
 					run(Switching + seed)
+					run(Upgrading + seed)
 					run(Unswitched + seed)
 					run(Unswitched + Rising + seed)
 				}

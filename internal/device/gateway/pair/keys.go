@@ -14,17 +14,6 @@ import (
 
 // The members of a pair give each other the keys that their phones dial, and keep no others.
 
-// among returns those of some keys whose public halves are wanted, in that order and as many as fit.
-func among(keys []*ecdh.PrivateKey, wanted []wire.TunnelKey, room int) (found []*ecdh.PrivateKey) {
-	for _, public := range wanted {
-		i := slices.IndexFunc(keys, func(key *ecdh.PrivateKey) bool { return wire.TunnelKeyOf(key) == public })
-		if i >= 0 && len(found) < room && !slices.Contains(found, keys[i]) {
-			found = append(found, keys[i])
-		}
-	}
-	return found
-}
-
 func (a *arming) wantsKeys(partner wire.Key) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -38,7 +27,7 @@ func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.Priva
 	keys := a.phones.GatewayKeys()
 	dialled, complete := r.DialledKeys(gateway.Key)
 	if a.dialled, a.dialsKnown = dialled, complete; complete {
-		return among(keys, slices.Insert(slices.Clip(dialled), 0, wire.TunnelKeyOf(keys[0])), store.MaxFormerKeys)
+		return store.PickKeys(keys, append([]wire.TunnelKey{wire.TunnelKeyOf(keys[0])}, dialled...))
 	}
 	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
 		a.custody = next
@@ -96,7 +85,7 @@ func (a *arming) keepOnly(given []*ecdh.PrivateKey) {
 		needed = append(needed, wire.TunnelKeyOf(key))
 	}
 	former := a.phones.GatewayKeys()[1:]
-	a.dropped = without(former, among(former, append(needed, a.dialled...), store.MaxFormerKeys))
+	a.dropped = without(former, store.PickKeys(former, append(needed, a.dialled...)))
 }
 
 func without(keys, others []*ecdh.PrivateKey) []*ecdh.PrivateKey {
