@@ -99,7 +99,7 @@ func TestConnectionsFollowTheLead(t *testing.T) {
 	}
 }
 
-func TestASiteThatIsCutOffWhileBothOfAPairAreReplacedKeepsItsConnections(t *testing.T) {
+func TestAConnectionOutlastsTwoPromotionsThatTheGateSeesAtOnce(t *testing.T) {
 	s := paired(t, "laptop")
 	s.connect("laptop", "", 9, scannerAt, "gateway")
 	for _, name := range []string{"gateway", "spare"} {
