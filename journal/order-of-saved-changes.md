@@ -76,6 +76,8 @@ would have left no admin or voucher, so that the first wins.
 
 ## A saved change that a quorum rejects
 
+The rule that this section keeps has since been [replaced](passing-a-rejected-change.md), and its last excuse taken out of the simulator.
+
 Two seeds broke `in-order`. In both, a quorum rejected a change that was completed at a cut-off device, and one of its signers, who had not rejected it, helped to pass it.
 
 **A wrong guess.** We took both for the limit below, and listed the check as too strict. Printing what each tool knew at each command showed two bugs instead:
@@ -136,7 +138,7 @@ Both rules got the 3,000 landing seeds from 4000500000, with no excuse for a wit
 So it still reorders, and it was dropped. We did not trace those failures. The whole of B needs proposals that travel outside entries, and was not built.
 
 The kept rule has a second gap. An admin who rejected the change unsigned can relent at the dark site, and save it there. The backers still hold the rejection, and go ahead.
-Only a denial binds its admin for good, and waiting for denials is the second row. `TestKnownIssueASavedChangeIsPassedIfARejecterRelentedInTheDark` shows the gap.
+Only a denial binds its admin for good, and waiting for denials is the second row.
 
 ### The simulator's excuses
 
@@ -151,7 +153,7 @@ We took out each excuse that a rejection gave, and ran 3,000 landing seeds and 2
 
 ### The last sweep
 
-These seeds failed at 0a06a1e5. No check was changed for them.
+These seeds failed at 0a06a1e5. No check was changed for them. [They were traced later](passing-a-rejected-change.md#the-old-seeds).
 
 | seeds | check | what the trace shows |
 |---|---|---|

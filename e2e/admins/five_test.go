@@ -70,7 +70,7 @@ func TestRejectCallsNoWaitingRemovalLogged(t *testing.T) {
 	c.stays(one)
 }
 
-// Its proposer never takes it back, and goes on signing other changes.
+// Its proposer never takes it back, and goes on signing other changes. Those pass it once five others deny it.
 func TestAChangeThatFiveRejectedStaysAway(t *testing.T) {
 	c := startCoop(t, "")
 	const desk, laptop = "clinic1-1", "clinic4-1"
@@ -81,7 +81,7 @@ func TestAChangeThatFiveRejectedStaysAway(t *testing.T) {
 			if c.waits(desk, id) {
 				t.Fatalf("%v waits:\n%s", args, c.Run(desk, "pending"))
 			}
-			c.carry([]int{9, 1, 2, 3, 4}, desk, "edit", "clinic4-2", "--tag", tag+args[0])
+			c.carry([]int{9, 1, 2, 3, 4, 5}, desk, "edit", "clinic4-2", "--tag", tag+args[0])
 		}
 		c.nothingWaits(desk)
 	}

@@ -148,6 +148,10 @@ func TestCrossedRejectedAndWithdrawnApprovals(t *testing.T) {
 		w.sign(admin, west, "reject", withdrawn)
 	}
 	w.settle(w.devices...)
+	// As the manual says, its voters reject it too while every device is on, so that they can vote for later changes.
+	for _, admin := range []int{1, 2, 3, 4, 5} {
+		w.sign(admin, east, "reject", withdrawn)
+	}
 
 	// Four against four across a partition. One side is approved, and the other is rejected.
 	heal = w.cutOff(sites[0])

@@ -15,6 +15,8 @@ type levelling struct {
 	// level means that it held nothing more than this device when it answered at levelAt.
 	level   bool
 	levelAt time.Duration
+	// aware means that it then held every withdrawal that this device did.
+	aware bool
 	// missed counts the questions in a row after which it has not been level. linked is as of the last.
 	missed int
 	linked bool
@@ -34,6 +36,13 @@ func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) []
 	return r.level(keys, since)
 }
 
+// Aware is Level, for members that have also shown that they hold this device's withdrawals. None of them will count a signature that those take back.
+func (r *Replica) Aware(now clock.Time, keys []wire.Key, since time.Duration) []wire.Key {
+	r.begin(now)
+	defer r.finish()
+	return r.levelIf(keys, func(g levelling) bool { return g.aware && g.levelAt >= since })
+}
+
 // Lagging returns those of some members that Level has just waited for in vain, and that have not linked since.
 // It asks them once more, so that one which is back soon stops lagging.
 func (r *Replica) Lagging(now clock.Time, keys []wire.Key) []wire.Key {
@@ -48,13 +57,18 @@ func (r *Replica) Lagging(now clock.Time, keys []wire.Key) []wire.Key {
 	return lagging
 }
 
-func (r *Replica) level(keys []wire.Key, since time.Duration) (level []wire.Key) {
+func (r *Replica) level(keys []wire.Key, since time.Duration) []wire.Key {
+	return r.levelIf(keys, func(g levelling) bool { return g.level && g.levelAt >= since })
+}
+
+// levelIf returns the members whose last answer is good enough, and asks the others.
+func (r *Replica) levelIf(keys []wire.Key, enough func(levelling) bool) (level []wire.Key) {
 	if r.levelled == nil {
 		r.levelled = map[wire.Key]levelling{}
 	}
 	for _, key := range keys {
 		switch g := r.levelled[key]; {
-		case g.level && g.levelAt >= since:
+		case enough(g):
 			level = append(level, key)
 		case r.known(key) && r.now.Boot >= g.askAt:
 			if r.now.Boot >= g.askAt+lagMemory {
@@ -75,6 +89,11 @@ func (h *holdings) wholeItem() item {
 	return itemOf('*', all, wire.Hash{})
 }
 
+// liveWithdrawals names the withdrawals that still take something back, which even a light device follows.
+func (h *holdings) liveWithdrawals() []item {
+	return lists.Filter(h.withdrawals, func(it item) bool { return among(h.outcomes.items, it) })
+}
+
 // noteLevel follows a direct answer. A summary that was cut to fit shows only that both hold the same. That of a
 // member who is behind shows nothing: its votes may be for entries that it can only offer once it has caught up.
 func (r *Replica) noteLevel(from wire.Key, theirs summary) {
@@ -86,6 +105,7 @@ func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 	same := among(theirs.Items, r.holdings().wholeItem()) && !among(theirs.Items, unbriefedItem)
 	if covered || same {
 		g.level, g.levelAt, g.missed = true, r.now.Boot, 0
+		g.aware = same || !exceeds(r.holdings().liveWithdrawals(), theirs.Items)
 		r.levelled[from] = g
 		r.v.soon()
 	}

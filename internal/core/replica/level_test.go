@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -97,4 +98,25 @@ func TestAMemberLagsFromAMissedRollCallUntilItIsBack(t *testing.T) {
 	if m.link(here, there); lags() {
 		t.Fatal("it has linked, and lags")
 	}
+}
+
+func TestAMemberIsAwareOnlyOnceItHoldsTheWithdrawals(t *testing.T) {
+	m := newMesh(t, 2, 1)
+	here, there := m.start(gateway(1)), m.start(gateway(2)) // with no link
+	entry := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Suffix: "one.internal"}))
+	here.take(records(m.org.Vote(entry.Entry, m.org.Admins[0])))
+	here.take(chain.Bundle{Withdrawals: []chain.Withdrawal{m.org.Withdrawal(m.org.Admins[0], chain.Withdrawal{Serial: 1, Changes: entry.IDs, Through: entry.Header.Slot})}})
+	keys := []wire.Key{there.key}
+	aware := func() bool {
+		defer here.drain()
+		return len(here.Aware(here.time(), keys, 0)) == 1
+	}
+	if m.run(3*time.Second, aware) && len(there.Ledger().Withdrawals()) == 0 {
+		t.Fatal("it is aware, and lacks the withdrawal")
+	}
+	if len(here.Level(here.time(), keys, 0)) == 0 {
+		t.Fatal("it has not answered")
+	}
+	m.link(here, there)
+	m.await("it is aware", 10*time.Second, aware)
 }

@@ -19,8 +19,14 @@ func (b *board) backed(h *held) bool {
 	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, reseats) {
 		return true
 	}
-	meant := len(b.Backers(h.Change, h.id)) > 0
+	meant := len(b.Backers(h.Change, h.id)) > 0 || b.orphaned(h) && len(b.Rejecters(h.Change, h.id)) == 0
 	return b.Decided(h.id) || meant && !b.refused(h.named)
+}
+
+// orphaned reports whether a change is owed to a quorum that has all retired, and no serving admin has signed it.
+func (b *board) orphaned(h *held) bool {
+	owed := func(n *chain.Node) bool { return n.Void && !slices.Contains(n.IDs, h.id) }
+	return h != nil && len(b.Signers(h.id))+len(b.Ledger.Willing(h.id)) == 0 && slices.ContainsFunc(h.holders, owed)
 }
 
 // backsPardon reports whether anyone who has voted for a thaw still means a pardon in it.

@@ -37,6 +37,7 @@ func TestACorrectionOutlastsAnEditThatIsOwedUnderANewID(t *testing.T) {
 	for _, c := range []struct{ lateAddition, adminsChange bool }{{true, false}, {true, true}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := newWorld(t, 9, 0)
+			w.vouches = true
 			add := w.add("locum")
 			add.Add[0].Tags = []string{"staff"}
 			key := add.Add[0].Key

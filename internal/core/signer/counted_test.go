@@ -187,6 +187,7 @@ func TestARejectionOutlastsItsAdminsWhileQuarantineIsOff(t *testing.T) {
 
 func TestARetirementThatMissedARejectionIsProposedAfresh(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	w.quarantine(texted)
 	alarm := w.propose(1, w.mesh, w.remove(texted))
 	early := w.propose(2, w.mesh, w.retiring(6))

@@ -29,12 +29,14 @@ func (b *board) undecidedIn(n *chain.Node) []wire.Hash {
 // findObstacles returns the undecided changes that an opener can leave out only with denials (A4).
 func (b *board) findObstacles() []*held {
 	base := b.Base()
-	binds := func(n *chain.Node) bool {
-		return safety.Above(n.Header.Slot, base.Header.Slot) && !n.Header.Reseat && !b.Void(&n.Header)
-	}
 	return lists.Filter(b.order, func(h *held) bool {
-		return !b.unasked(h.named) && slices.ContainsFunc(h.holders, binds) && !b.Disowned(h.id) && b.absent(h, base)
+		return !b.unasked(h.named) && slices.ContainsFunc(h.holders, b.binds) && !b.Disowned(h.id) && b.absent(h, base)
 	})
+}
+
+// binds reports whether the voters of an entry answer for its changes in the next opener.
+func (b *board) binds(n *chain.Node) bool {
+	return safety.Above(n.Header.Slot, b.Base().Header.Slot) && !n.Header.Reseat && !b.Void(&n.Header)
 }
 
 // A drive is one admin's effort to get the decided changes saved. It is good until the next vote.
@@ -65,7 +67,7 @@ func (o *outlook) drive(opt Options) *drive {
 	})
 	// A sixth approval is no request to go ahead. Approving again is.
 	presses := opt.Unattended || !o.decides && slices.ContainsFunc(d.decided, func(c *named) bool { return slices.Contains(o.repeated, c.public) })
-	if d.line = d.clearLine(); d.line == nil && (o.patient(presses) || d.hidesAnObstacle()) {
+	if d.line = d.clearLine(); d.line == nil && (o.patient(presses) || d.hidesAnObstacle() || o.decidesAnObstacle()) {
 		return nil
 	}
 	if d.line != nil {
@@ -159,7 +161,7 @@ func (s *Session) endsAQueue(n *chain.Node) bool {
 func (d *drive) joins(n *chain.Node) bool {
 	needless := func(drop wire.Hash) bool {
 		p, _ := d.plan()
-		return n.Shortfall(drop) > 0 && !slices.Contains(p.Drops, drop)
+		return n.Shortfall(drop) > 0 && !slices.Contains(p.Drops, drop) && !d.helpsItsVoters(drop)
 	}
 	counts := d.backs[n] && !slices.Contains(n.Withdrawn, d.rules.Self)
 	sure := counts && !d.left(n) && !d.frail(n)
@@ -202,7 +204,9 @@ func (d *drive) canOpen() bool {
 		return false
 	}
 	a := d.Head.Roster.Authority()
-	return len(p.Drops) == 0 || denials(a) < a.K || slices.ContainsFunc(p.Drops, d.mayDeny)
+	// A new proposal can only queue behind this opener, or else would have to share one with the decided changes.
+	leadsAProposal := len(d.fresh) > 0 && lists.Every(p.Drops, d.helpsItsVoters)
+	return len(p.Drops) == 0 || denials(a) < a.K || leadsAProposal || slices.ContainsFunc(p.Drops, d.mayDeny)
 }
 
 // denials returns how many admins must deny a change before an opener may drop it (A4).
@@ -213,6 +217,11 @@ func denials(a *roster.Authority) int { return len(a.Admins) - a.K + 1 }
 func (d *drive) hidesAnObstacle() bool {
 	p, _ := d.plan()
 	return slices.ContainsFunc(p.Drops, func(id wire.Hash) bool { return d.held[id] == nil })
+}
+
+// decidesAnObstacle reports whether a sole admin has approved a change in the way. It signs no approvals, so only its vote can decide that.
+func (s *Session) decidesAnObstacle() bool {
+	return s.Head.Roster.Authority().K == 1 && slices.ContainsFunc(s.obstacles(), func(h *held) bool { return s.rules.Allowed(h.Change, h.id) })
 }
 
 // A help is what a command that decides nothing would do for the decided changes.
@@ -228,7 +237,7 @@ func (s *Session) help(opt Options) help {
 	if d == nil {
 		return help{votes: lists.Set(o.publicIDs(o.toSign(false)...)), drafts: o.needsTerm(opt)}
 	}
-	h := help{votes: lists.Set(o.publicIDs(d.toSign()...)), drafts: d.line == nil && d.canOpen()}
+	h := help{votes: lists.Set(o.publicIDs(d.toSign()...)), drafts: d.line == nil && d.canOpen() && !d.omitsADoubt()}
 	if d.line != nil && !d.changesAdmins(d.line[len(d.line)-1]) { // it queues the removals that the line lacks
 		for _, c := range d.due(d.line[len(d.line)-1]) {
 			h.votes[c.public] = true

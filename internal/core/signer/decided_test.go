@@ -65,7 +65,11 @@ func TestEachPrintedWayPastAnUndecidedChangeWorks(t *testing.T) {
 			w.approve(w.mesh, urgent, 1, 2, 3, 4)
 			w.expect("dull")
 		},
-		"its backer drops": func(w *world, dull, urgent string) { w.reject(dull, 1); w.approve(w.mesh, urgent, 2, 3, 4, 5) },
+		"its backer drops": func(w *world, dull, urgent string) {
+			w.vouches = true
+			w.reject(dull, 1)
+			w.approve(w.mesh, urgent, 2, 3, 4, 5)
+		},
 		"five others drop": func(w *world, dull, urgent string) {
 			w.reject(dull, 2, 3, 4, 5, 6)
 			w.approve(w.mesh, urgent, 1, 2, 3, 4)
@@ -193,7 +197,7 @@ func TestASeatingGoesAheadOfAnUndecidedChange(t *testing.T) {
 	w := withApprovals(t, 9, 0)
 	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin10")}}, 1, 2, 3, 4, 5)
 	seating := signer.Survey(w.mesh).Waiting[0]
-	if !seating.Seating || !strings.HasPrefix(seating.Notes[0], "It finishes a change of admins") {
+	if !seating.Seating || !strings.HasPrefix(seating.Notes[0], "This finishes a change of admins") {
 		t.Errorf("it is shown as %+v", seating)
 	}
 	w.propose(2, w.mesh, w.add("dull"))

@@ -48,6 +48,7 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 			for _, admin := range rng.Perm(8)[:5] {
 				five = append(five, 1+admin)
 			}
+			w.vouches = true // which is true, since all the desks have met
 			round, verdicts := 0, map[string]bool{goal.id: true}
 			for ; !goal.done(); round++ {
 				if round == patience {

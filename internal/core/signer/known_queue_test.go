@@ -5,24 +5,7 @@ import (
 	"testing"
 )
 
-// These are expected to fail: each passes while its bug shows.
-
-func TestKnownIssueAnApprovedChangeWaitsBehindAnUndecidedOne(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	stray := w.propose(1, w.mesh, w.add("stray"))
-	wanted := w.propose(2, w.mesh, w.add("wanted"))
-	for range 3 {
-		for admin := 1; admin <= 5; admin++ {
-			_ = w.tryApprove(admin, w.mesh, wanted)
-		}
-	}
-	if w.expect("-wanted", "-stray"); !w.item(wanted).Settled() {
-		t.Fatal("the change is not approved")
-	}
-	w.approve(w.mesh, stray, 1, 2, 3, 4, 5, 1, 2, 3, 4)
-	w.expect("wanted", "stray")
-}
-
+// This is expected to fail: it passes while the bug shows.
 func TestKnownIssueOneAdminFillsTheQueueThatEveryCommandReads(t *testing.T) {
 	const proposals = 64
 	w := newWorld(t, 9, 0)

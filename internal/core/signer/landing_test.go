@@ -225,12 +225,9 @@ func (q *quarrel) finale() int {
 		}
 		admin := 1 + present[commands%len(present)]
 		s := q.begin(admin, q.mesh)
-		waiting := s.Survey().Waiting
-		outvoted := slices.ContainsFunc(waiting, signer.Item.StillBacked)
-		for _, item := range waiting {
-			if item.StillBacked() {
-				q.say(s, admin, item, false)
-			} else if !outvoted && slices.Contains(goals, item.ID) {
+		s.NeverSaved(signer.Doubted(lists.Filter(s.Survey().Doubts, func(d signer.Doubt) bool { return q.wishes[d.ID].saved == 0 }))...)
+		for _, item := range s.Survey().Waiting {
+			if slices.Contains(goals, item.ID) {
 				q.followAdvice(s, admin, item, present, verdicts)
 			}
 		}
@@ -271,11 +268,11 @@ func (q *quarrel) followAdvice(s *signer.Session, admin int, item signer.Item, p
 	q.must(s.Approve(item))
 }
 
-// checkOrder checks that a saved change that nobody withdrew lands ahead of those proposed after it, or saved behind it.
+// checkOrder checks that a saved change lands ahead of those proposed after it, or saved behind it.
 func (q *quarrel) checkOrder() {
 	for id, x := range q.wishes {
 		for other, y := range q.wishes {
-			first := x.saved > 0 && !x.withdrawn && (x.saved < y.proposed || slices.Contains(y.behind, x))
+			first := x.saved > 0 && (x.saved < y.proposed || slices.Contains(y.behind, x))
 			if first && y.landed > 0 && (x.landed == 0 || x.landed > y.landed) {
 				q.Fatalf("%s was saved ahead of %s, and lands after it", id, other)
 			}

@@ -85,6 +85,7 @@ func (w *world) quarantine(devices ...string) {
 
 func TestARejectedReplacementIsPassedOnceItsDeviceIsRemoved(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	wrong := w.propose(1, w.mesh, w.replace(laptop, "wrong"))
 	w.approve(w.mesh, wrong, 2, 3, 4)
 	w.reject(wrong, 1)
@@ -257,6 +258,7 @@ func TestAChangeThatWasSavedOutOfSightOutlastsItsRejection(t *testing.T) {
 	for name, retires := range map[string]bool{"among the same admins": false, "after a retirement": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 9, 0)
+			w.vouches = true
 			id := w.propose(1, w.mesh, w.add("saved"))
 			w.approve(w.mesh, id, 2, 3, 4)
 			site := w.mesh.Clone()
@@ -283,6 +285,7 @@ func TestAChangeThatWasSavedOutOfSightOutlastsItsRejection(t *testing.T) {
 // The tool reads a snapshot, in which only the old history shows that the entry was saved.
 func TestAChangeThatWasSavedOutOfSightLongAgoIsOwed(t *testing.T) {
 	w := newWorld(t, 3, 0)
+	w.vouches = true
 	w.land(w.add("first"), 1, 2)
 	id := w.propose(1, w.mesh, w.add("saved"))
 	site := w.mesh.Clone()
@@ -368,6 +371,7 @@ func TestANewProposalIsNotTakenForOneThatIsReversed(t *testing.T) {
 
 func TestFiveWhoRejectAChangeGetPastItThoughItsProposerStillWantsIt(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	id := w.propose(1, w.mesh, w.tag(laptop, "x"))
 	w.reject(id, 2, 3, 4, 5, 6)
 	w.approve(w.mesh, w.propose(2, w.mesh, w.add("later")), 1, 3, 4, 5)
@@ -378,6 +382,7 @@ func TestFiveWhoRejectAChangeGetPastItThoughItsProposerStillWantsIt(t *testing.T
 
 func TestARejectedSwitchOfFormatIsPassed(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: chaintest.Clinics(4, 4), Cheap: true, Format: 3})
 	w.mesh = w.org.Ledger()
 	id := w.propose(1, w.mesh, roster.Change{Format: 4})

@@ -28,19 +28,26 @@ type Obstacle struct {
 
 // Explain says who can clear the obstacle. The caller says how an admin approves it, rejects it, and votes for the change behind it.
 func (o Obstacle) Explain(quorum int, approve, reject, vote string) []string {
-	rejecters := fmt.Sprintf("any %d admins", quorum)
-	if len(o.Backers) < quorum {
-		rejecters = fmt.Sprintf("all its backers (%s), or %s,", list(o.Backers), rejecters)
-	}
 	lines := []string{
 		fmt.Sprintf("It waits behind change %s, which is not decided: %.200s.", o.ID, o.Summary),
 		fmt.Sprintf("To have that change, %d more of %s must %s.", o.Lacks, list(o.Others), approve),
-		fmt.Sprintf("To drop that change, %s must %s.", rejecters, reject),
+		fmt.Sprintf("To drop that change, %s must %s.", o.rejecters(quorum), reject),
 	}
 	if lacks := o.Denials - len(o.Denied); lacks > 0 {
 		lines = append(lines, fmt.Sprintf("To leave that change for later, %d of %s must %s.", lacks, list(lists.Without(o.Deniers, o.Denied)), vote))
 	}
 	return lines
+}
+
+func (o Obstacle) rejecters(quorum int) string {
+	if len(o.Backers) < quorum {
+		return fmt.Sprintf("all its backers (%s), or any %d admins,", list(o.Backers), quorum)
+	}
+	return fmt.Sprintf("any %d admins", quorum)
+}
+
+func (o Obstacle) holdup(quorum int) string {
+	return fmt.Sprintf("waits behind change %s until %d more of %s approve that one, or %s reject it", o.ID, o.Lacks, list(o.Others), o.rejecters(quorum))
 }
 
 // shownObstacles bounds those that one item names. Deciding them brings up the next.
@@ -61,26 +68,72 @@ func (b *board) approvers(c *named) []wire.Key {
 	return admins
 }
 
+// explainVoters says whose votes an item lacks. Only an admin's own record shows whether it may cast one, so that is not promised.
+func (b *board) explainVoters(item *Item, standing string, best *chain.Node) {
+	a := b.Head.Roster.Authority()
+	lacks, others, doubted := max(item.Needs-len(item.Voted), 1), safety.AdminKeys(a), b.doubted()
+	var voters []wire.Key
+	for _, h := range doubted {
+		voters = append(voters, lists.Without(b.boundBy(h), voters)...)
+	}
+	if best != nil {
+		others = lists.Without(others, best.Backers())
+		if short := shortfall(b.front(best)); short > 0 {
+			lacks = max(lacks, short)
+		} else if len(b.front(best).Header.Drops) > 0 || b.front(best).Quorate() {
+			voters = nil
+		} else {
+			voters = lists.Without(voters, best.Backers())
+		}
+	}
+	item.Holdup = fmt.Sprintf("%s, and needs %d more of the admins to vote for its place in the log", standing, lacks)
+	if others = lists.Without(others, voters); len(others) > 0 {
+		item.Holdup += ": " + list(adminNames(a, others))
+	}
+	if voters = lists.Among(safety.AdminKeys(a), voters); len(voters) == 0 {
+		item.Holdup += "."
+		item.say("%s", item.Holdup)
+		item.say("Each one's next command or agent casts the vote, or says why it cannot.")
+		return
+	}
+	ids := lists.Map(doubted[:min(len(doubted), shownObstacles)], func(h *held) string { return h.public.Short() })
+	item.Holdup += fmt.Sprintf(", or %s once they confirm that nobody completed the rejected change %s.", list(adminNames(a, voters)), list(ids))
+	item.say("%s", item.Holdup)
+	item.say("They voted for that change, which a cut-off device may have saved. Their next command says how to go on.")
+}
+
+// shortfall returns how many more admins must deny what an entry drops.
+func shortfall(n *chain.Node) (most int) {
+	for _, drop := range n.Header.Drops {
+		most = max(most, n.Shortfall(drop))
+	}
+	return most
+}
+
 // explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.
 func (b *board) explainDecided(item *Item, best *chain.Node) {
 	a, obstacles := b.Head.Roster.Authority(), b.inTheWayOf(best)
-	standing := "It is approved"
+	standing := "This change is approved"
 	if item.Seating {
-		standing = "It finishes a change of admins that a quorum has approved"
+		standing = "This finishes a change of admins that a quorum has approved"
 	}
 	if len(obstacles) == 0 {
-		b.explainVoters(item, standing)
+		b.explainVoters(item, standing, best)
 		return
 	}
-	item.say("%s.", standing)
+	item.Holdup = fmt.Sprintf("%s, and %s.", standing, b.obstacle(obstacles[0], best).holdup(a.K))
+	item.say("%s", item.Holdup)
 	var ids []string
 	for _, proposals := range obstacles[:min(len(obstacles), shownObstacles)] {
 		o := b.obstacle(proposals, best)
+		if len(obstacles) > shownObstacles { // who can deny these may be unable to deny the rest
+			o.Denials, o.Deniers, o.Denied = 0, nil, nil
+		}
 		item.WaitsFor, ids = append(item.WaitsFor, o), append(ids, o.ID)
 		item.Notes = append(item.Notes, o.Explain(a.K, "run '"+approving(o.ID)+"'", "run '"+rejecting(o.ID)+"'", "run '"+approving(item.ID)+"', twice if they had not approved it")...)
 	}
 	if more := len(obstacles) - shownObstacles; more > 0 {
-		item.say("It waits behind %d more.", more)
+		item.say("It waits behind %d more. To leave them all for later, %d admins who voted for none of them must run '%s' twice.", more, denials(a), approving(item.ID))
 	}
 	// Any quorum can decide them. Going ahead needs particular admins, and no device knows who is away.
 	item.Next, item.Or = approving(ids...), rejecting(ids...)

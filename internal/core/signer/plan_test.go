@@ -127,6 +127,7 @@ func TestRejectedChangeIsPassedOver(t *testing.T) {
 
 func TestAQuorumsRejectionGetsPastWhatTooFewCanDeny(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	ids := w.split([]int{1, 2, 3, 4}, []int{5, 6, 7, 8})
 	w.reject(ids[1], 1, 2, 3, 4)
 	w.approve(w.mesh, ids[0], 5, 1, 2, 3, 4)

@@ -183,7 +183,7 @@ func (s *Session) openerOf(changes []*named, keeps func(*named) bool) (p chain.P
 	for _, c := range changes {
 		carry(c)
 	}
-	a := base.Roster.Authority()
+	a, toDeny := base.Roster.Authority(), s.toDeny()
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
@@ -194,7 +194,7 @@ func (s *Session) openerOf(changes []*named, keeps func(*named) bool) (p chain.P
 		for i, id := range ids {
 			switch c := s.names.of(&held[i], id); {
 			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
-			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id):
+			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id) && !toDeny[id]:
 				p.Omit = append(p.Omit, id)
 			case s.rules.Allowed(c.Change, id) && keeps(c):
 				carry(c)

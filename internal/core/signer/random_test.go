@@ -65,6 +65,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 	}
 	w.stalled = false
 	w.sync(sites...)
+	w.vouches = true // which is true, since all the sites have met
 	survivors := r.Perm(n)[:k]
 	for ; len(signer.Survey(w.mesh).Waiting) > 0; rounds++ {
 		if rounds == 3 {

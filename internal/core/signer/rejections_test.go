@@ -24,6 +24,7 @@ func (w *world) regret(proposed, rejected int) {
 // Each term holds the whole queue, and every later command must read it.
 func TestRejectionsPileUpNoTerms(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	w.regret(40, 20)
 	if terms := lists.Filter(w.mesh.Nodes(), func(n *chain.Node) bool { return n.Header.Opener() }); len(terms) > 4 {
 		t.Errorf("%d terms wait", len(terms))

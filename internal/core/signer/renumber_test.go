@@ -14,6 +14,7 @@ func TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby(t *testing.T) {
 	for _, format := range []uint64{4, roster.LatestFormat} {
 		for _, way := range []struct{ dropFirst, apart bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 			w := newWorldIn(t, format, 9, 0)
+			w.vouches = true
 			gateway := w.org.Key("clinic-1-gateway")
 			edit := func(e roster.MemberEdit) roster.Change { return roster.Change{Edit: []roster.MemberEdit{e}} }
 			like, _ := w.mesh.Roster().Member(gateway)

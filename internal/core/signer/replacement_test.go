@@ -58,6 +58,7 @@ func TestAReplacementThatWasSavedOutOfSightKeepsItsGrant(t *testing.T) {
 		for _, retires := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, retires), func(t *testing.T) {
 				w := newWorld(t, 9, 0)
+				w.vouches = true
 				id := w.propose(1, w.mesh, w.replace(laptop, "new"))
 				w.approve(w.mesh, id, 2, 3, 4)
 				site := w.mesh.Clone()

@@ -21,6 +21,7 @@ func TestADeviceThatIsAddedLateGetsTheEditsThatMissedIt(t *testing.T) {
 		for _, adminsChange := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", ", adminsChange), func(t *testing.T) {
 				w := newWorld(t, 9, 0)
+				w.vouches = true
 				add := addition(w)
 				ids := []string{w.propose(1, w.mesh, add), w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: add.Add[0].Key, Tag: []string{"guest"}}}})}
 				for _, id := range ids {
@@ -64,6 +65,7 @@ func TestADeviceThatIsAddedLateGetsTheEditsThatMissedIt(t *testing.T) {
 // saveOutOfSight has a fifth admin save an addition at a site, and the other four reject it. Admins 1 and 6 to 9 land a change that was queued behind it.
 func (w *world) saveOutOfSight(addition, behind roster.Change) (site *chain.Ledger) {
 	w.Helper()
+	w.vouches = true
 	id := w.propose(1, w.mesh, addition)
 	w.approve(w.mesh, id, 2, 3, 4)
 	site = w.mesh.Clone()
@@ -169,6 +171,7 @@ func TestADeviceThatIsAddedAfreshOwesNothingToItsLateAddition(t *testing.T) {
 // The admins have changed, so the two parts of the edit are approved, and land, one at a time.
 func TestOneEditIsOwedToEachOfTwoLateAdditions(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	var ids []string
 	var edit roster.Change
 	for _, add := range []roster.Change{w.add("first"), w.add("second")} {

@@ -86,8 +86,8 @@ func (s *Session) suspect(item Item, sit Situation) string {
 	switch {
 	case len(signers) > 0 && len(lists.Without(signers, sit.Convicted)) == 0 && !item.Ordered():
 		return "only a convicted admin has signed it"
-	case item.stillBacked:
-		return "a quorum has rejected it, and later changes need you to reject it too"
+	case s.orphaned(s.held[item.id]):
+		return "only admins who have retired have signed it"
 	case c.Warrant != nil && !item.Settled():
 		return "it is in a delegate's name, and the agents have not approved it"
 	case s.PutOff(&c) && !item.Approved:

@@ -32,6 +32,8 @@ type Situation struct {
 	// Notes concern the log as a whole.
 	Notes   []string `json:"notes"`
 	Waiting []Item   `json:"changes"`
+	// Doubts holds, in a Session's survey, the rejected changes that keep this admin from helping one that waits.
+	Doubts []Doubt `json:"doubts,omitempty"`
 	// Asides holds those of the Notes that bear on nothing that waits.
 	Asides []string `json:"-"`
 	// Abandoned holds what does not wait and can still be named, such as what its signers have all withdrawn.
@@ -55,6 +57,8 @@ type Item struct {
 	Voted []string `json:"voted,omitempty"`
 	// WaitsFor holds the undecided changes that hold up a decided one.
 	WaitsFor []Obstacle `json:"waits_for,omitempty"`
+	// Holdup is one sentence on a change that is approved and not saved. It names who can free it, and holds no command.
+	Holdup string `json:"holdup,omitempty"`
 	// Earlier names the admins who signed it only in a place that it has lost.
 	Earlier []string `json:"signed_earlier,omitempty"`
 	// Against names the admins who have rejected it. Any signatures of theirs no longer count.
@@ -87,7 +91,6 @@ type Item struct {
 	queued            bool // it has its quorum, and waits only for what is ahead
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
-	stillBacked       bool
 }
 
 // An OrderCount is the progress of a removal order.
@@ -183,7 +186,7 @@ func (s *Session) Survey() Situation {
 				item.Next = approving(s.IDs(*item)...)
 			}
 		}
-		s.showStillBacked(s.surveyed)
+		s.showDoubts(s.surveyed)
 	}
 	sit := *s.surveyed
 	sit.Waiting = slices.Clone(sit.Waiting)

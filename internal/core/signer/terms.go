@@ -122,7 +122,7 @@ func (o *outlook) shutsOutASigner(c *named, place *chain.Node) bool {
 
 // lacksDenials reports whether an opener waits only for denials that this admin's own would not need.
 func (o *outlook) lacksDenials(n *chain.Node) bool {
-	short := lists.Filter(n.Header.Drops, func(id wire.Hash) bool { return n.Shortfall(id) > 0 })
+	short := lists.Filter(n.Header.Drops, func(id wire.Hash) bool { return n.Shortfall(id) > 0 && !o.helpsItsVoters(id) })
 	if len(short) == 0 || len(n.Backers()) < n.Needs() {
 		return false
 	}

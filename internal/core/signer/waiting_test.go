@@ -102,6 +102,7 @@ func TestAChangeThatItsSignersRejectBlocksNoOther(t *testing.T) {
 	for signers := 1; signers <= 4; signers++ {
 		for _, queuedFirst := range []bool{false, true} {
 			w, regretful := newWorld(t, 9, 0), []int{1, 2, 3, 4}[:signers]
+			w.vouches = true
 			x := w.propose(1, w.mesh, w.add("x"))
 			w.approve(w.mesh, x, regretful[1:]...)
 			if !queuedFirst {
@@ -124,6 +125,7 @@ func TestAChangeThatItsSignersRejectBlocksNoOther(t *testing.T) {
 // Four back x, and a fifth key is lost, so too few can deny it.
 func TestAChangeThatAQuorumRejectsBlocksNoOther(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	x := w.propose(1, w.mesh, w.add("x"))
 	w.approve(w.mesh, x, 2, 3, 4)
 	w.reject(x, 5, 6, 7, 8, 9)
@@ -193,6 +195,7 @@ func TestACancelledCancellationSmugglesNothingIn(t *testing.T) {
 
 func TestAReplacementThatItsSignersRejectBlocksNoOther(t *testing.T) {
 	w := newWorld(t, 9, 0)
+	w.vouches = true
 	replace := w.add("new")
 	replace.Remove = w.remove("clinic-1-device-1").Remove
 	x := w.propose(1, w.mesh, replace)

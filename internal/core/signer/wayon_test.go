@@ -116,6 +116,7 @@ func TestCrossedChangesThatFitNoOneEntryAllLand(t *testing.T) {
 
 func TestARejectedChangeTakesNoRoomFromItsCorrection(t *testing.T) {
 	w := newWorld(t, 3, 0)
+	w.vouches = true
 	w.reject(w.propose(1, w.mesh, w.bulky("typo")), 1)
 	w.approve(w.mesh, w.propose(1, w.mesh, w.bulky("meant")), 2)
 	w.expect("meant", "-typo")

@@ -19,6 +19,7 @@ import (
 // A world is some admins, and an ideal set of vouchers at its mesh.
 type world struct {
 	destroyed bool // the admins pass --vouchers-destroyed
+	vouches   bool // the admins pass --never-saved whenever that helps, even if it is false
 	testing.TB
 	org     *chaintest.Org
 	mesh    *chain.Ledger
@@ -60,6 +61,9 @@ func (w *world) begin(admin int, at *chain.Ledger) *signer.Session {
 // finish signs, hands the result to a device, and returns what held the admin up.
 func (w *world) finish(s *signer.Session, at *chain.Ledger, o signer.Options) error {
 	w.Helper()
+	if w.vouches && !o.Unattended {
+		s.NeverSaved(signer.Doubted(s.Doubts())...)
+	}
 	r, err := s.Sign(o)
 	w.must(err)
 	if !r.Bundle.Empty() {
@@ -153,7 +157,9 @@ func (w *world) reject(id string, admins ...int) {
 	w.Helper()
 	for _, admin := range admins {
 		s := w.begin(admin, w.mesh)
-		s.Reject(w.item(id))
+		if s.Reject(w.item(id)); w.vouches && w.item(id).KeepsItsPlace() {
+			s.NeverSaved(w.item(id))
+		}
 		_ = w.finish(s, w.mesh, signer.Options{})
 	}
 }

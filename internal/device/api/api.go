@@ -72,6 +72,8 @@ type Service interface {
 	Readers(ctx context.Context, format uint64, keys []wire.Key) ([]wire.Key, error)
 	// Level fetches what some devices hold, and returns those that show within a few seconds that they hold nothing more.
 	Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
+	// Aware is Level, for devices that also show that they hold every withdrawal that this one does.
+	Aware(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	// Lagging returns, without waiting, the devices among keys that Level has waited for in vain in the last few seconds.
 	Lagging(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	// Endpoints returns the addresses at which a device says it can be reached.

@@ -179,6 +179,11 @@ func (c *Client) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	return call[[]wire.Key](ctx, c, "level", keys)
 }
 
+// Aware implements Service.
+func (c *Client) Aware(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "aware", keys)
+}
+
 // Lagging implements Service.
 func (c *Client) Lagging(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
 	return call[[]wire.Key](ctx, c, "lagging", keys)

@@ -55,6 +55,7 @@ func Handler(s Service) http.Handler {
 		"answering": answer(s.Answering),
 		"readers":   answer(readers),
 		"level":     answer(s.Level),
+		"aware":     answer(s.Aware),
 		"lagging":   answer(s.Lagging),
 		"endpoints": answer(s.Endpoints),
 		"failover":  answer(s.Failover),

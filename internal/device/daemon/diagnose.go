@@ -63,6 +63,11 @@ func (d *Daemon) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	return d.callRoll(ctx, keys, (*replica.Replica).Level)
 }
 
+// Aware implements api.Service.
+func (d *Daemon) Aware(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return d.callRoll(ctx, keys, (*replica.Replica).Aware)
+}
+
 // Lagging implements api.Service.
 func (d *Daemon) Lagging(_ context.Context, keys []wire.Key) ([]wire.Key, error) {
 	if d.mesh == nil {

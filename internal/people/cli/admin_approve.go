@@ -254,7 +254,9 @@ proposed again without it. To change your mind, approve it by its id.
 
 A removal that was completed before your word arrived stands all the same.
 
-A change that a quorum rejects is left out of the log.
+A change that a quorum rejects is left out of the log. If you voted for it, a
+device that is cut off may have saved it. Your key then votes for nothing ahead of
+it, until every device has answered or you pass --never-saved.
 
 The id of a report dismisses it as a false alarm, for every admin, and takes back
 your own signature on the removal that it asked for. So does rejecting that removal.`,

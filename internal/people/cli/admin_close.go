@@ -137,15 +137,7 @@ func (s *sitting) everySiteIsLevel(ctx context.Context, patient bool) bool {
 	if err != nil {
 		return false
 	}
-	var others []wire.Key
-	for m := range s.ledger.Roster().Members() {
-		if !m.Phone() && m.Key != here.Key {
-			others = append(others, m.Key)
-		}
-		if len(others) > mostCalled {
-			break
-		}
-	}
+	others := s.otherDaemons(here.Key)
 	switch {
 	case len(others) == 0:
 		return len(here.Barred) == 0
@@ -161,14 +153,32 @@ func (s *sitting) everySiteIsLevel(ctx context.Context, patient bool) bool {
 			return false
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, linkPatience)
-	defer cancel()
-	level, err := s.svc.Level(ctx, others)
-	if err != nil || len(level) < len(others) {
+	if !s.allAnswer(ctx, others, s.svc.Level) {
 		return false
 	}
 	here, err = s.svc.Status(ctx) // Level has fetched any removal that they hold
 	return err == nil && len(here.Barred) == 0
+}
+
+// otherDaemons lists the members that run a daemon, less one. It stops once there are more than mostCalled.
+func (s *sitting) otherDaemons(here wire.Key) (others []wire.Key) {
+	for m := range s.ledger.Roster().Members() {
+		if !m.Phone() && m.Key != here {
+			others = append(others, m.Key)
+		}
+		if len(others) > mostCalled {
+			break
+		}
+	}
+	return others
+}
+
+// allAnswer reports whether a roll call of some devices is whole within a moment.
+func (s *sitting) allAnswer(ctx context.Context, keys []wire.Key, call func(context.Context, []wire.Key) ([]wire.Key, error)) bool {
+	ctx, cancel := context.WithTimeout(ctx, linkPatience)
+	defer cancel()
+	answered, err := call(ctx, keys)
+	return err == nil && len(answered) == len(keys)
 }
 
 func (s *sitting) adminsHaveServedALease(ctx context.Context) bool {

@@ -18,7 +18,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
 	signer.ErrFrozen:        "see 'qmesh pending'",
 	signer.ErrUndroppable:   "a quorum must approve or reject it",
-	signer.ErrMayBeSaved:    "run this again once that site is back or more admins have rejected it; if you reject it too, later changes may be logged ahead of it",
+	signer.ErrMayBeSaved:    "ask the other admins, and if none completed it, run this again with --never-saved and its id",
 	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
 	signer.ErrRetiring:      "ask the other admins",
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
@@ -27,10 +27,16 @@ var heldAdvice = map[wire.Refusal]string{
 	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
 }
 
-func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
+// advised adds the next step to a refusal by the signing rules.
+func advised(held error) error {
 	if advice, ok := heldAdvice[wire.Reason(held)]; ok {
-		held = withNext(held, "%s", advice)
+		return withNext(held, "%s", advice)
 	}
+	return held
+}
+
+func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
+	held = advised(held)
 	if held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
 		return held
 	}
@@ -62,6 +68,9 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Or != "" && !item.Seating }); i >= 0 && !told {
 		s.notef("%s: %s", waiting[i].ID, signatures(waiting[i]))
 		s.advise(waiting[i])
+	}
+	for _, line := range adviseOnDoubts(s.view.Survey().Doubts) {
+		s.notef("%s", line)
 	}
 	if held != nil {
 		s.notef("Not everything could be signed: %s.", failureLine(held))
@@ -138,6 +147,9 @@ func signatures(item signer.Item) string {
 	signed := func(names []string, needs int) string {
 		if len(names) == 0 {
 			return fmt.Sprintf("0 of %d", needs)
+		}
+		if len(names) > needs {
+			return fmt.Sprintf("more than the %d needed (%s)", needs, strings.Join(names, ", "))
 		}
 		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
 	}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,7 +22,8 @@ func (a *app) pendingCommand() *cobra.Command {
 		Short: "List the changes that wait, who has signed, and what to do next",
 		Long: `List every change that has not taken effect yet: who has signed it, what has
 happened to it, and the one command that moves it on. Given ids, show those
-changes in full. With --key, also show your own approvals and rejections.`,
+changes in full. With --key, also show your own approvals and rejections, and
+anything that would keep your key from voting.`,
 		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
 		Args:    operands("[ID...]"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
@@ -88,7 +91,11 @@ func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (sign
 		if err != nil {
 			return signer.Situation{}, nil, err
 		}
-		return s.view.Survey(), s.ledger, nil
+		sit := s.view.Survey()
+		if refusal := s.view.Refusal(); refusal != nil && !errors.Is(refusal, signer.ErrMayBeSaved) { // the doubts tell of that
+			sit.Notes = append(slices.Clip(sit.Notes), fmt.Sprintf("Your key cannot vote for the approved changes: %s.", failureLine(advised(refusal))))
+		}
+		return sit, s.ledger, nil
 	}
 	l, err := peekLedger(ctx, svc)
 	if err != nil {
@@ -99,6 +106,7 @@ func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (sign
 
 // printSituation prints the removals, which come first, before it has the other changes explained.
 func (a *app) printSituation(sit signer.Situation, explain func([]signer.Item), full bool) {
+	sit.Notes = slices.Concat(sit.Notes, adviseOnDoubts(sit.Doubts))
 	for _, note := range sit.Notes {
 		a.printf("%s", note)
 	}

@@ -45,6 +45,8 @@ type sitting struct {
 	view *signer.Session
 	// destroyed is the flag that destroyedFlag adds.
 	destroyed bool
+	// word holds the rejected changes that this key may vote ahead of.
+	word word
 	// force is the owner's word that a former quorum is to be closed even if a site is cut off.
 	force bool
 	// phonesUpdated is the flag that phonesUpdatedFlag adds.
@@ -96,6 +98,8 @@ func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Re
 // signing makes cmd a command that signs.
 func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
 	var keyFile, log, reason string
+	var neverSaved []string
+	neverSavedFlag(cmd, &neverSaved)
 	keyFlag(a.withYes(cmd), &keyFile)
 	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
 	proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name())
@@ -115,6 +119,9 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		s.phonesUpdated, _ = cmd.Flags().GetBool(phonesUpdated) // most commands have no such flag
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
+		}
+		if err := s.takeWord(ctx, neverSaved); err != nil {
+			return err
 		}
 		err = s.attending(ctx, func() error { return run(ctx, s, args) })
 		if err != nil && proposes && !s.asked {
@@ -168,7 +175,9 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed}.Begin(l)
+	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed}.Begin(l)
+	s.word.give(session)
+	return session
 }
 
 // connected reports whether a daemon is running, so that news can come and go.
@@ -274,6 +283,9 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	}
 	s.asked = true
 	if news := d.news(); len(d.begun) == 0 || len(news.approve) > 0 {
+		if err := s.showWord(d); err != nil {
+			return err
+		}
 		s.show(news)
 		if err := s.confirm(ctx, "Sign?"); err != nil {
 			return err
@@ -292,7 +304,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 		if tried == s.ledger.Head().Hash {
 			return false, nil
 		}
-		result, outcome, err := s.signInTime(ctx, d, signer.Options{})
+		result, outcome, err := s.signPastDoubts(ctx, d)
 		held, barred, tried = result.Held, append(barred, outcome.Barred...), s.ledger.Head().Hash
 		// A removal's order is out already, and must not wait for a seal.
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)

@@ -41,6 +41,8 @@ type plans struct {
 	disaster        bool
 	// unwanted holds the changes that no honest admin approves.
 	unwanted []wire.Hash
+	// provedSaved holds the rejected changes that the admins have learnt were saved.
+	provedSaved []wire.Hash
 	// requests holds the delegate's, each with the approvals that it has gathered.
 	requests []delegation.Request
 }
@@ -94,6 +96,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	w, l, top := a.w, a.w.read(at), a.Record.Top()
 	a.Now = time.Unix(1e9, 0).Add(w.now + a.skew)
 	s := a.Begin(l)
+	a.callRoll(s, at)
 	result, err := s.Serve(a.asked, decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {
 		return nil

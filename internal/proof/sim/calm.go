@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -209,7 +208,10 @@ func (w *world) canSeal(r *roster.Roster) bool {
 func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	w := a.w
 	a.Record.Rejected = filter(a.Record.Rejected, func(no safety.Rejection) bool { return no.At == safety.Lasting })
-	held := a.sit(at, func(s *signer.Session) signer.Options {
+	var doubts bool
+	decide := func(s *signer.Session) signer.Options {
+		doubts = len(s.Survey().Doubts) > 0
+		a.relent(s)
 		a.approveAll(s)
 		// A reseat cannot leave out an entry that may be sealed, so the tool asks for it by name.
 		if stuck > 0 && w.leaderless() {
@@ -225,13 +227,12 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 			a.want(s, signer.Proposal{Change: c})
 		}
 		return signer.Options{}
-	})
-	if backed, ok := errors.AsType[*safety.StillBacked](held); ok { // the tool's advice, since the absent admins may never return
-		a.run(at, func(s *signer.Session) {
-			sit := s.Survey()
-			for _, item := range filter(slices.Concat(sit.Waiting, sit.Abandoned), func(item signer.Item) bool { return item.ID == backed.ID }) {
-				s.Reject(item)
-			}
+	}
+	held := a.sit(at, decide)
+	if wire.Reason(held) == signer.ErrMayBeSaved || doubts { // the tool's advice, since the absent admins may never return
+		held = a.sit(at, func(s *signer.Session) signer.Options {
+			a.vouch(s, signer.Doubted(s.Doubts()))
+			return decide(s)
 		})
 	}
 	if wire.Reason(held) != signer.ErrUndroppable {

@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -42,6 +42,8 @@ type wish struct {
 type debate struct {
 	*world
 	wishes []*wish
+	// told holds the changes that one admin's own tool has said are in the way. That admin tells the others.
+	told []string
 }
 
 func (w *world) debate() {
@@ -241,9 +243,10 @@ func queueAt(n *node) map[[32]byte]int {
 }
 
 // goals returns the ids of what is due or was saved, and of all else that a device calls decided or that finishes a change of admins.
+// If the admins have changed since a change was saved, the tool asks for its approval again.
 func (d *debate) goals(at *node) (ids []string) {
 	for _, item := range signer.Survey(at.ledger()).Waiting {
-		if c := item.Change(); item.Settled() || c.Seat || d.wasSaved(append(slices.Clip(c.Revives), c.ID())) {
+		if c := item.Change(); item.Settled() || c.Seat || d.oracle.wasSaved(append(slices.Clip(c.Revives), c.ID())...) {
 			ids = append(ids, item.ID)
 		}
 	}
@@ -253,22 +256,24 @@ func (d *debate) goals(at *node) (ids []string) {
 	return ids
 }
 
-// wasSaved reports whether any of some changes has been saved. If the admins have changed since, the tool asks for its approval again.
-func (d *debate) wasSaved(ids []wire.Hash) bool {
-	return slices.ContainsFunc(d.oracle.order, func(e *entry) bool { return e.saved && len(lists.Among(e.IDs, ids)) > 0 })
-}
-
 // follow runs the one command that `qmesh pending` prints for some goals. That gives the
 // verdict on each obstacle that the admins do not mean to pass, or else approves the goals.
 func (d *debate) follow(a *admin, s *signer.Session, goals []string, verdict bool, passes func(signer.Obstacle) bool) {
 	sit := s.Survey()
-	if outvoted := filter(sit.Waiting, signer.Item.StillBacked); len(outvoted) > 0 {
-		d.seen["rejections by an outvoted backer"]++
-		d.answer(a, s, false, outvoted...)
-		return
+	if len(goals) == 0 { // the admin who completed it tells them
+		_, id := d.oracle.owed()
+		d.plans.provedSaved = append(d.plans.provedSaved, id)
 	}
+	a.relent(s)
+	a.vouch(s, signer.Doubted(sit.Doubts))
+	if blocked, ok := errors.AsType[*safety.InTheWay](s.Refusal()); ok && !slices.Contains(d.told, blocked.ID) {
+		d.told = append(d.told, blocked.ID)
+	}
+	sit = s.Survey()
 	items := filter(sit.Waiting, func(item signer.Item) bool { return slices.Contains(goals, item.ID) })
-	var named []string
+	named := filter(d.told, func(id string) bool {
+		return slices.ContainsFunc(sit.Waiting, func(item signer.Item) bool { return item.ID == id && !item.Settled() })
+	})
 	for _, item := range items {
 		d.say("%s reads of %.4s: %v", a.name, item.ID, item.Notes)
 		for _, o := range filter(item.WaitsFor, func(o signer.Obstacle) bool { return !passes(o) && !slices.Contains(named, o.ID) }) {

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/core/signer/safety"
 )
 
@@ -135,8 +136,56 @@ func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
 	return at
 }
 
+// vouch has an admin ask the others, who answer truly, about some changes. It gives the word on each that nobody
+// has completed. It approves the rest again, since the device that saved one may never be heard from.
+func (a *admin) vouch(s *signer.Session, items []signer.Item) {
+	for _, item := range items {
+		if a.w.oracle.wasSaved(item.Hash()) {
+			a.w.say("%s learns that %.4s was saved", a.name, item.ID)
+			a.w.seen["rejected changes that proved to be saved"]++
+			a.w.plans.provedSaved = append(a.w.plans.provedSaved, item.Hash())
+			a.accept(s, item)
+		} else {
+			a.w.say("%s says that %.4s was never saved", a.name, item.ID)
+			a.w.seen["words that a change was never saved"]++
+			s.NeverSaved(item)
+		}
+	}
+}
+
+// callRoll clears the doubts that a whole roll call would, even in the storm. It leaves out what the limits name:
+// a disk that goes back, a device that lies, and a quorum that is signed and on no device.
+func (a *admin) callRoll(s *signer.Session, at *node) {
+	w := a.w
+	if w.OldDisks || w.Restores || w.Liars > 0 || w.plans.disaster {
+		return
+	}
+	for _, doubt := range filter(s.Doubts(), s.RollCallSettles) {
+		c, id := doubt.Item.Change(), doubt.Item.Hash()
+		aware := func(n *node) bool {
+			return n.usable() && n.view.Head == at.view.Head && n.ledger().Rejects(a.key(), &c, id)
+		}
+		signed := func(e *entry) bool { return slices.Contains(e.IDs, id) && len(e.voters) >= e.Needs() }
+		holders := filter(w.nodes, func(n *node) bool { return n.view == nil || n.view.Head != wire.Hash{} })
+		if lists.Every(holders, aware) && !slices.ContainsFunc(w.oracle.order, signed) {
+			w.say("%s's roll call clears %.4s", a.name, doubt.ID)
+			w.seen["roll calls that cleared a change"]++
+			s.Clear(doubt)
+		}
+	}
+}
+
+// relent approves the rejected changes that a voter has told the others were saved.
+func (a *admin) relent(s *signer.Session) {
+	a.accept(s, filter(s.Survey().Abandoned, func(item signer.Item) bool { return slices.Contains(a.w.plans.provedSaved, item.Hash()) })...)
+}
+
+// wasSaved reports whether any of some changes has been saved.
+func (o *oracle) wasSaved(ids ...wire.Hash) bool {
+	return slices.ContainsFunc(o.order, func(e *entry) bool { return e.saved && len(lists.Among(e.IDs, ids)) > 0 })
+}
+
 // takenBackIn reports whether one of an entry's signers has had a word against a change in it.
-// A change that is saved out of sight meanwhile is logged late, which docs/reference/limits.md states.
 func (o *oracle) takenBackIn(e *entry, c *roster.Change) bool {
 	return slices.ContainsFunc(e.voters, func(admin wire.Key) bool { return o.spokeAgainst(admin, c) })
 }
@@ -146,15 +195,18 @@ func (o *oracle) spokeAgainst(admin wire.Key, c *roster.Change) bool {
 	return spoke(wire.Key(c.ID())) || c.OnlyRemoves() && slices.ContainsFunc(c.Remove, spoke)
 }
 
-// passedByWithdrawal reports whether the accepted entry that passed a saved change has its quorum without any admin who voted for that change and never took it back.
-// A removal is in force meanwhile, so its voters may also pass it once a quorum has rejected it.
+// passedByWithdrawal reports whether the accepted entry that passed a saved removal has its quorum without any admin who voted for that and never took it back.
+// A removal is in force meanwhile, so its voters may also pass it once a quorum has rejected it. No other change has this excuse.
 func (o *oracle) passedByWithdrawal(e *entry, c *roster.Change) bool {
+	if !c.OnlyRemoves() {
+		return false
+	}
 	i := slices.IndexFunc(o.chain, func(a *entry) bool { return a.Header.Slot.Compare(e.Header.Slot) > 0 })
 	if i < 0 {
-		return c.OnlyRemoves() && o.takenBackIn(e, c)
+		return o.takenBackIn(e, c)
 	}
 	free := func(admin wire.Key) bool { return !slices.Contains(e.voters, admin) || o.spokeAgainst(admin, c) }
 	rejecters := filter(o.w.admins, func(a *admin) bool { return o.spokeAgainst(a.key(), c) })
-	overruled := c.OnlyRemoves() && len(rejecters) >= o.chain[i].Needs()
+	overruled := len(rejecters) >= o.chain[i].Needs()
 	return (overruled || len(filter(o.chain[i].voters, free)) >= o.chain[i].Needs()) && o.takenBackIn(e, c)
 }

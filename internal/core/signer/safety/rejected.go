@@ -1,9 +1,7 @@
 package safety
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -100,75 +98,6 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	}
 	return s.Disowned(id) && (c.OnlyRemoves() || s.approved[id] == nil)
 }
-
-// StandingBy returns the admins who still back a change in an entry that their votes may be saving out of sight.
-func (v *View) StandingBy(c *roster.Change, id wire.Hash, in *chain.Header) []wire.Key {
-	if c.OnlyRemoves() || c.IsCancellation() {
-		return nil
-	}
-	if in.Admins == v.Head.AdminsEntry() && v.mostVotes(id, in) < v.Head.Roster.Authority().K {
-		return nil
-	}
-	return v.Backers(c, id)
-}
-
-// mostVotes bounds the votes that can count together on an entry, by the words against one of its changes. It leaves out each rejecter
-// whose word shows that it had cast no vote so late. Of any other, and a voter whose first vote names that word, only one counts (W1).
-func (v *View) mostVotes(id wire.Hash, in *chain.Header) int {
-	var votes []chain.Vote
-	if n := v.Ledger.Node(in.Hash()); n != nil {
-		votes = n.Votes
-	}
-	most, paired := len(v.Head.Roster.Authority().Admins), map[wire.Key]bool{}
-	for _, w := range v.Ledger.WithdrawalsFor(wire.Key(id)) {
-		hearer := slices.IndexFunc(votes, func(vote chain.Vote) bool {
-			return !paired[vote.Admin] && vote.Heard.Of(vote.Admin) == 0 && vote.Heard.Of(w.Admin) >= w.Serial
-		})
-		switch {
-		case w.Renews || paired[w.Admin]:
-		case Above(in.Slot, w.Through) && !slices.Contains(v.Signers(id), w.Admin):
-			most--
-		case hearer >= 0:
-			paired[w.Admin], paired[votes[hearer].Admin] = true, true
-			most--
-		}
-	}
-	return most
-}
-
-// checkAbandoned refuses to leave out, with no denials, a change that the admin has voted for and may not give up (A4).
-func (s *Signer) checkAbandoned(c *roster.Change, id wire.Hash, in *chain.Header) error {
-	if !s.Abandons(c, id) {
-		return Undroppable(c)
-	}
-	if !slices.Contains(s.StandingBy(c, id, in), s.Self) {
-		return nil
-	}
-	refusal, spoken := &StillBacked{ID: id.Short()}, slices.Concat(s.Signers(id), s.Rejecters(c, id))
-	for _, admin := range s.Head.Roster.Authority().Admins {
-		if !slices.Contains(spoken, admin.Key) {
-			refusal.Silent = append(refusal.Silent, admin.Name)
-		}
-	}
-	slices.Sort(refusal.Silent)
-	return refusal
-}
-
-// StillBacked is the ErrMayBeSaved of one change. Silent names the admins who have neither signed nor rejected it here.
-type StillBacked struct {
-	ID     string
-	Silent []string
-}
-
-func (e *StillBacked) Error() string {
-	text := fmt.Sprintf("%v: a quorum has rejected change %s, but your vote may have saved it at a site that is cut off", ErrMayBeSaved, e.ID)
-	if len(e.Silent) > 0 {
-		text += ", and there is no word on it from " + strings.Join(e.Silent, ", ")
-	}
-	return text
-}
-
-func (e *StillBacked) Unwrap() error { return ErrMayBeSaved }
 
 // Rejecters returns the admins whose last word is against a change.
 func (v *View) Rejecters(c *roster.Change, id wire.Hash) []wire.Key {

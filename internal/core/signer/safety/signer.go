@@ -11,7 +11,7 @@
 //	signer.go   the list of rules that every vote passes
 //	record.go   what an admin remembers, with witness.go
 //	view.go     what a ledger shows
-//	votes.go    rules A1 to A6 of docs/design/protocol.md, with overflow.go
+//	votes.go    rules A1 to A6 of docs/design/protocol.md, with overflow.go and doubts.go
 //	consent.go  what the owner approved, with approvals.go, rejected.go and cancelled.go
 //	delegated.go what an agent approves for a delegate
 //	orders.go   removal orders
@@ -68,9 +68,10 @@ type Signer struct {
 	// Now is the time that votes state, in Unix seconds, if it is above 0. Only a delegate's request is judged by it.
 	Now int64
 
-	key    wire.Signer
-	device *chain.Ledger // as it was given
-	out    chain.Bundle
+	key        wire.Signer
+	device     *chain.Ledger // as it was given
+	out        chain.Bundle
+	neverSaved []wire.Hash
 	consent
 	orders
 	words

@@ -172,7 +172,7 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			if kept || ordered || denied {
 				continue
 			}
-			if err := s.checkAbandoned(change, id, h); err != nil {
+			if err := s.checkAbandoned(change, id); err != nil {
 				return err
 			}
 		}
@@ -181,9 +181,16 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 }
 
 // Undroppable returns the refusal of an opener that leaves a change out.
-func Undroppable(c *roster.Change) error {
-	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
+func Undroppable(c *roster.Change) error { return &InTheWay{ID: ID(c).Short()} }
+
+// InTheWay is the ErrUndroppable of one change.
+type InTheWay struct{ ID string }
+
+func (e *InTheWay) Error() string {
+	return fmt.Sprintf("%v: change %s is in the way, and may have been saved somewhere", ErrUndroppable, e.ID)
 }
+
+func (e *InTheWay) Unwrap() error { return ErrUndroppable }
 
 // keepsOrder is the rest of A4: carried changes stand in their order, ahead of
 // newer ones. An admin can judge that only by the listed entries that it holds.

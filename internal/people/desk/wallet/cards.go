@@ -387,6 +387,7 @@ func (t *Table) waiting(item signer.Item, f *findings) Card {
 	if choice.reject != "" && !decided(item) {
 		card.Reject = &Tap{Label: choice.reject, Rejects: true, Item: item.Hash(), Dismiss: dismiss}
 	}
+	offerWord(&card, item, t.sit.Doubts)
 	card.mindReports()
 	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
 	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.ClosesUnasked(c) || t.session.RivalsASavedEntry(item))
@@ -479,7 +480,9 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 	default:
 		say("%s", signedBy(signers, card.Needs))
 	}
-	if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held && item.WaitsFor == nil || item.Reseat {
+	if item.Holdup != "" {
+		say("%s", item.Holdup)
+	} else if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held || item.Reseat {
 		status = append(status, lists.Filter(item.Notes, func(note string) bool {
 			return !strings.Contains(note, "'qmesh ") && !strings.HasPrefix(note, "Rejected by")
 		})...)

@@ -70,6 +70,8 @@ type Tap struct {
 	Shown []string  `json:"shown,omitempty"`
 	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
 	Dismiss []wire.Hash `json:"dismiss,omitempty"`
+	// NeverSaved is the admin's word that nobody completed some rejected changes. A tap that the page makes by itself gives none.
+	NeverSaved []wire.Hash `json:"never_saved,omitempty"`
 	Restore
 }
 
@@ -154,6 +156,7 @@ func decide(s *signer.Session, taps []Tap) ([]Answer, error) {
 			}
 			continue
 		}
+		tap.giveWord(s)
 		item, err := tap.find(s, waiting)
 		switch {
 		case err != nil:

@@ -10,8 +10,8 @@ import (
 	"qmesh/internal/core/signer/safety"
 )
 
-// This is expected to fail: it passes while the bug shows. A snapshot brings back the very file that is the stamp, as moving it aside and back does.
-func TestKnownIssueARecordFromASnapshotPassesForTheOriginal(t *testing.T) {
+// This shows a limit. A snapshot brings back the very file that is the stamp, as moving it aside and back does.
+func TestLimitARecordFromASnapshotPassesForTheOriginal(t *testing.T) {
 	k, path := newKey(t)
 	stamps, _ := filepath.Glob(RecordPath(path) + ".stamp-*")
 	if store.Born(stamps[0]).IsZero() {

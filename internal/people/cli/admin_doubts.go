@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+// A key votes for nothing ahead of a rejected change that it has voted for, until it has the word that the change was never saved.
+// A whole roll call does in place of that word, and the record keeps its outcome. Otherwise the word is the owner's to give.
+
+// A word holds the changes that, in one sitting, the owner or a roll call has said were never saved.
+type word struct {
+	byOwner    []signer.Item
+	byRollCall []signer.Doubt
+}
+
+func (w word) give(session *signer.Session) {
+	session.NeverSaved(w.byOwner...)
+	session.Clear(w.byRollCall...)
+}
+
+func holds(items []signer.Item, one signer.Item) bool {
+	return slices.ContainsFunc(items, func(item signer.Item) bool { return item.Hash() == one.Hash() })
+}
+
+func neverSavedFlag(cmd *cobra.Command, ids *[]string) {
+	cmd.Flags().StringSliceVar(ids, "never-saved", nil,
+		"state that no admin completed the change with this `ID` at any device, so that later changes may go ahead of your vote for it")
+}
+
+// takeWord looks up the changes that --never-saved names, and refuses one for which the word is plainly false.
+func (s *sitting) takeWord(ctx context.Context, ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	sit := s.view.Survey()
+	known := slices.Concat(sit.Waiting, sit.Abandoned)
+	for _, doubt := range s.view.Doubts() { // which only this key's record may hold
+		if !holds(known, doubt.Item) {
+			known = append(known, doubt.Item)
+		}
+	}
+	items, err := findItems(known, ids)
+	if err != nil {
+		return fmt.Errorf("--never-saved: %w", err)
+	}
+	for _, item := range items {
+		switch {
+		case item.Settled():
+			return fmt.Errorf("--never-saved %s: %w", item.ID, errPastRejecting)
+		case !item.KeepsItsPlace(), item.Reseat:
+			return withNext(fmt.Errorf("--never-saved %s: no vote waits for that word", item.ID), "to take back your approval, run 'qmesh reject %s'", item.ID)
+		}
+	}
+	s.word.byOwner = items
+	return s.refresh(ctx)
+}
+
+// showWord says what the owner vouches for, and refuses to approve a change and disown it at once.
+func (s *sitting) showWord(d decision) error {
+	for _, item := range s.word.byOwner {
+		if holds(d.approve, item) {
+			return withNext(errors.New("this would approve "+item.ID+", and --never-saved rejects it"), "run 'qmesh reject %s' first", item.ID)
+		}
+		s.notef("Reject %s, and vouch that no admin completed it at any device: %s", item.ID, item.Summary)
+		s.notef("    If one did, it still takes effect, but later changes are logged ahead of it.")
+	}
+	return nil
+}
+
+// signPastDoubts signs, and calls the roll if that could free this key's vote. No removal waits for that.
+func (s *sitting) signPastDoubts(ctx context.Context, d decision) (signer.Result, api.Outcome, error) {
+	removes := slices.ContainsFunc(d.approve, func(item signer.Item) bool { return len(item.Change().Remove) > 0 })
+	called := len(d.approve) > 0 && !removes
+	if called {
+		s.callRoll(ctx)
+	}
+	result, first, err := s.signInTime(ctx, d, signer.Options{})
+	if err != nil || called || len(s.view.Doubts()) == 0 {
+		return result, first, err
+	}
+	if s.refresh(ctx) != nil || !s.callRoll(ctx) { // the device holds this round's withdrawals only now
+		return result, first, nil
+	}
+	result, outcome, err := s.signInTime(ctx, decision{}, signer.Options{})
+	outcome.Barred = append(outcome.Barred, first.Barred...)
+	return result, outcome, err
+}
+
+// callRoll clears the doubts that a whole roll call settles, and reports whether there were any.
+func (s *sitting) callRoll(ctx context.Context) bool {
+	doubts := lists.Filter(s.view.Doubts(), s.view.RollCallSettles)
+	if len(doubts) == 0 || !s.everyMemberIsAware(ctx) {
+		return false
+	}
+	settled := lists.Filter(s.view.Doubts(), func(now signer.Doubt) bool {
+		return s.view.RollCallSettles(now) && holds(signer.Doubted(doubts), now.Item)
+	})
+	for _, doubt := range settled {
+		s.notef("Every device has heard that you rejected %s, and none has saved it.", doubt.ID)
+	}
+	s.word.byRollCall = append(s.word.byRollCall, settled...)
+	return len(settled) > 0
+}
+
+// everyMemberIsAware reports whether every daemon answers that it holds this device's withdrawals, and has handed over its votes.
+// The sitting's view then includes those.
+func (s *sitting) everyMemberIsAware(ctx context.Context) bool {
+	here, err := s.svc.Status(ctx)
+	if err != nil {
+		return false
+	}
+	others := s.otherDaemons(here.Key)
+	if len(others) > mostCalled || len(others) > 0 && !s.allAnswer(ctx, others, s.svc.Aware) {
+		return false
+	}
+	grown := func() bool { return len(lists.Without(s.otherDaemons(here.Key), others)) > 0 }
+	return s.refresh(ctx) == nil && !grown()
+}
+
+// adviseOnDoubts says how the owner can free its vote.
+func adviseOnDoubts(doubts []signer.Doubt) (lines []string) {
+	for _, doubt := range doubts {
+		lines = append(lines, fmt.Sprintf("Your vote may have saved the rejected change %s at a device that is cut off: %.200s.", doubt.ID, doubt.Summary))
+	}
+	if len(doubts) == 0 {
+		return nil
+	}
+	ids := lists.Map(doubts, func(doubt signer.Doubt) string { return doubt.ID })
+	return append(lines, "So your key votes for nothing ahead of it. There are three ways on:",
+		"    Enough admins who never voted for it approve the later change.",
+		fmt.Sprintf("    You run 'qmesh reject %s' while every device is on. That asks them all, in a mesh of up to %d that has removed none since.", strings.Join(ids, " "), mostCalled),
+		fmt.Sprintf("    You ask the other admins, and if none completed it, approve the later change with '--never-saved %s'. If one did, approve the rejected change again.", strings.Join(ids, ",")))
+}

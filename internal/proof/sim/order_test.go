@@ -1,0 +1,23 @@
+package sim
+
+import "testing"
+
+func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
+	for seed, cause := range map[uint64]string{
+		1008217004: "two voters passed a saved change that they had rejected",
+		8245254:    "the carried proposal of a removal was held back by its own queue",
+		8259208:    "a sole admin's approved change was in the way of a removal",
+		61001212:   "a voter asked for denials again after each word",
+		8239167:    "a reseat went to a device that had lost its disk",
+		61002570:   "a rejected change was saved only at a device that lies",
+		4563003326: "an admin who could not sign a voter's opener went on waiting for denials",
+		4508202423: "a rejected change was saved only at a removed device",
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			if r := Run(seed, nil); r.Failure != nil {
+				t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
+			}
+		})
+	}
+}

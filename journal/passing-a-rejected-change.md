@@ -1,0 +1,71 @@
+# Passing a rejected change
+
+## The problem
+
+A saved change must never be reordered. At 66a9f5b0, an admin who had voted for a change could vote ahead of it once that admin had rejected it too, or once enough rejections showed that their admins had not voted. Neither shows that the change was never saved. Its votes may have made a quorum at a site that has not heard, and a rejecter may relent there.
+
+The simulator excused such runs, so sweeps reported no failure. A review (by a model) counted the excuses: about one run in 600 logged a saved change late, and 14 of 2,076 storms with rejections did. [Earlier attempts](order-of-saved-changes.md#a-second-attempt) had found that denials alone stall one landing run in seven.
+
+## The rule
+
+Every quorum on an opener includes a voter of each saved change. So it is enough that no voter passes its own vote without knowing. It can know in three ways.
+
+| way | what it shows | what it costs |
+|---|---|---|
+| n−k+1 denials | too few are left to have saved it | one more admin's command, among nine |
+| a roll call | no member has saved it, and none will count this vote | every device must be on |
+| `--never-saved` | the owner has asked the other admins | a question to people, who may be wrong |
+
+Removals are exempt, since they are in force wherever they are logged.
+
+## Options
+
+The first four rows are the review's figures, on its 2,076 storms.
+
+| option | reordered | stalled | verdict |
+|---|---|---|---|
+| as before | 14 | 0 | wrong |
+| every opener asks for denials | 0 | 50 | a bare quorum cannot go on |
+| the same, with the word | 0 | 2 | |
+| only the voter's check, with the word | 0 | 0 | The core of what we kept. But it never collects denials, so a typo between two admins always needs the word, and a voter cannot even propose its correction |
+| **the voter's check, and the voter's own opener asks for denials** | 0 | 0 | Kept. See the sweeps below |
+
+### What the planner got wrong on the way
+
+Asking for denials and giving the word are rival plans. An opener that asks for denials cannot be saved by a word, and one that does not ask cannot be signed without one. Each of these was found by a sweep or a test, and each has a test now.
+
+| first guess | what happened | the rule now |
+|---|---|---|
+| A voter with no word always asks | 13 storms stalled. Each command without the word undid the round of the last command with it | Nobody asks, or waits for denials, once a voter has passed the change on its word |
+| A voter asks only about its own doubts | Two voters each opened terms that the other could not sign, 30 times over | It asks about everybody's |
+| Denials are useless when they take a whole quorum | Of nine, three had voted for one rejected change and three for another. No five could pass both, though six could deny each | It also asks if it can deny another change |
+| A new proposal shares the opener that asks | It held up an approved change of admins | It queues behind that opener |
+
+### The roll call
+
+Our first idea was the one that closing uses: every device answers that it holds nothing more. That shows the past. The change could still be completed a moment later, with this admin's vote, at a device that is then cut off.
+
+So the roll call counts only for an admin who has withdrawn, and each device must show that it holds the withdrawal. No device then counts that vote (W3). Any quorum that saves the change afterwards is made of other voters, who each need their own word. That stays true, so the vote record keeps it, and the admin's agent goes on by itself. The mark is a rejection of a made-up id, so that the last release can still read the record. It lapses if the admin signs for the change again.
+
+A removed device cannot be asked, so no roll call counts once a device has been removed since the proposal. Nor can an admin's own computer be asked. The simulator calls the roll in mid-storm, except with old disks, lying devices or a quorum that is signed and on no device. Those are in [Limits](../docs/reference/limits.md#admins-who-race-or-lie).
+
+The roll call is of no use to a mesh of thousands, where some device is always off. There, one more admin's approval is the usual way on. The approval page calls no roll: it needs a tap either way, and offers the word as a button.
+
+### The word
+
+It lasts for one command. A word that is true today can be false tomorrow, and an agent must not go on repeating it. It also takes the owner's vote back, so that it is likelier to stay true.
+
+We had not foreseen the case in which the word would be false and the change will never come back, because only a removed or lying device saved it. The admins then approve the rejected change again, and it keeps its place. The tool says so, and the simulated admins do so.
+
+## The old seeds
+
+| seed | cause | fix |
+|---|---|---|
+| 1008217004 | two voters passed a saved change | the rule above |
+| 8245254 | [a removal was held back by its own queue](bugs/carried-removal-is-held-back-by-its-own-queue.md) | it takes that queue along |
+| 8259208 | [a sole admin's change was never decided](bugs/sole-admin-cannot-log-a-removal.md) | it carries that change |
+| 8239167 | a reseat went to a device that had lost its disk, and nothing proved that device | It has the same history up to the reseat, and passes now that the challenge travels to the admin |
+| 4508234211 | [a vote at a removed device](bugs/advice-ignores-a-vote-at-a-removed-device.md) | `pending --key` asks the rules |
+| 4508313017 | [a ninth change in the way](bugs/advice-to-pass-eight-changes-ignores-a-ninth.md) | the advice |
+| 4508202423, 4508209853 | only a removed device had saved a rejected change | the simulated admins now hear of it, and approve it again |
+| 4508256461, 4508262933, 4508307722, 4508363284 | | They pass, but the rule has changed their histories, so they show nothing |
