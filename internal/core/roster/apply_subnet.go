@@ -19,23 +19,30 @@ type holding struct {
 	state SubnetState
 }
 
-// holdings has one for each Route.
+func (h holding) same(o holding) bool { return h.Same(o.Vacancy) && h.state == o.state }
+
+// holdings lists the routes of some routers, and then those of some closed subnets that are not routed there again.
 func holdings(routers []*Member, closed []Vacancy) (all []holding) {
-	seen := map[Route]bool{}
-	add := func(v Vacancy, state SubnetState) {
-		if !seen[v.Route()] {
-			seen[v.Route()], all = true, append(all, holding{v, state})
-		}
-	}
 	for _, m := range routers {
 		for _, route := range m.Routes {
-			add(m.Vacate(route), Routed)
+			all = append(all, holding{m.Vacate(route), Routed})
 		}
 	}
+	routed := len(all)
 	for _, v := range closed {
-		add(v, Closed)
+		if !slices.ContainsFunc(all[:routed], func(h holding) bool { return h.Same(v) }) {
+			all = append(all, holding{v, Closed})
+		}
 	}
 	return all
+}
+
+func routesOf(all []holding) map[Route]bool {
+	routes := map[Route]bool{}
+	for _, h := range all {
+		routes[h.Route()] = true
+	}
+	return routes
 }
 
 func (d *draft) newSubnet(route Route, state SubnetState) Subnet {
@@ -67,6 +74,9 @@ func (d *draft) numberSubnets() {
 
 // withoutSettled releases each untraced subnet that cannot have been handed over, since no other has any of its numbers.
 func withoutSettled(all []Subnet) []Subnet {
+	if !slices.ContainsFunc(all, func(s Subnet) bool { return s.State == Untraced }) {
+		return all
+	}
 	var b netipx.IPSetBuilder
 	for _, s := range all {
 		if s.State != Untraced {
@@ -108,60 +118,74 @@ func (d *draft) watchSubnets(asked *Change) (follow func()) {
 }
 
 func (st subnetStep) follow() {
-	unmoved := slices.Equal(st.routers, st.routersBefore) && slices.EqualFunc(st.Closed(), st.closedBefore, Vacancy.Same)
-	if unmoved && len(st.dropped) == 0 {
-		return
-	}
-	before := map[Route]holding{}
-	for _, h := range holdings(st.routersBefore, st.closedBefore) {
-		before[h.Route()] = h
-	}
 	for _, v := range st.closedBefore {
 		if st.Has(v.Gateway) && st.releases(v.Route()) {
 			st.setReleased(v.Gateway, v.Subnet)
 		}
 	}
-	now := holdings(st.routers, st.Closed())
-	next := map[Route]*Subnet{}
+	routersBefore, routers := differing(st.routersBefore, st.routers)
+	before, now := holdings(routersBefore, st.closedBefore), holdings(routers, st.Closed())
+	if len(st.dropped) == 0 && slices.EqualFunc(before, now, holding.same) {
+		return
+	}
+	held, stays := routesOf(before), routesOf(now)
+	table := subnetTable(slices.DeleteFunc(slices.Clone(st.Subnets()), func(s Subnet) bool {
+		return s.State == Untraced && st.releases(s.Route()) && !held[s.Route()]
+	}))
 	for _, h := range now {
-		next[h.Route()] = &Subnet{Hosts: h.Subnet, Gateway: h.Gateway, State: h.state}
+		table.at(h.Route()).State = h.state
 	}
-	var all, left []Subnet
-	for _, s := range st.Subnets() {
-		_, wasHeld := before[s.Route()]
-		switch stays := next[s.Route()]; {
-		case s.State == Untraced && !wasHeld && st.releases(s.Route()):
-		case s.State == Untraced:
-			all = append(all, s)
-		case stays != nil:
-			stays.inherit(s)
-		default:
-			left = append(left, s)
+	for _, was := range before {
+		if !stays[was.Route()] {
+			st.passOn(&table, was.Vacancy)
 		}
 	}
-	for _, s := range left {
-		was := before[s.Route()].Vacancy
-		heirs := st.heirs(was, now)
-		if len(heirs) == 0 && st.mustClose(s) {
-			st.setVacancy(was)
-			s.State = Closed
-			all = append(all, s)
-		}
-		for _, heir := range heirs {
-			if next[heir.Route()].inherit(s) { // only one can keep the id
-				s.Hosts = netip.Prefix{}
-			}
-		}
-	}
-	for _, h := range now {
-		s := next[h.Route()]
+	for i, s := range table {
 		if s.ID == 0 {
-			s.ID = st.newSubnet(h.Route(), h.state).ID
+			table[i].ID = st.newSubnet(s.Route(), s.State).ID
 		}
-		all = append(all, *s)
 	}
-	slices.SortFunc(all, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
-	st.settings.Subnets = withoutSettled(all)
+	slices.SortFunc(table, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
+	st.settings.Subnets = withoutSettled(table)
+}
+
+// passOn gives a subnet that has left its gateway to its heirs, or else closes or releases it.
+func (st subnetStep) passOn(table *subnetTable, was Vacancy) {
+	s, heirs := *table.at(was.Route()), st.heirs(was)
+	if len(heirs) == 0 && st.mustClose(s) {
+		st.setVacancy(was)
+		table.at(was.Route()).State = Closed
+		return
+	}
+	*table = slices.DeleteFunc(*table, func(o Subnet) bool { return o.State != Untraced && o.Route() == was.Route() })
+	for _, heir := range heirs {
+		if table.at(heir.Route()).inherit(s) { // only one can keep the id
+			s.Hosts = netip.Prefix{}
+		}
+	}
+}
+
+// A subnetTable holds the subnets while a change is applied. A new one has no id until no other can give it one.
+type subnetTable []Subnet
+
+// at returns the subnet of a route, which it adds if need be.
+func (t *subnetTable) at(route Route) *Subnet {
+	i := slices.IndexFunc(*t, func(s Subnet) bool { return s.Route() == route && s.State != Untraced })
+	if i < 0 {
+		i, *t = len(*t), append(*t, Subnet{Hosts: route.Hosts, Gateway: route.Gateway})
+	}
+	return &(*t)[i]
+}
+
+// differing cuts off the routers with which two lists both begin or end, so that a change to one gateway costs little.
+func differing(a, b []*Member) (_, _ []*Member) {
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	return a, b
 }
 
 // releases reports whether the change takes a route away, and gives none of its numbers to anyone.
@@ -181,13 +205,15 @@ func (st subnetStep) mustClose(s Subnet) bool {
 }
 
 // heirs returns the holdings that have the machines of a subnet which has left its gateway: those with its numbers, in its networks.
-func (st subnetStep) heirs(was Vacancy, now []holding) []holding {
+func (st subnetStep) heirs(was Vacancy) []holding {
 	if st.releases(was.Route()) {
 		return nil
 	}
 	gateway, _ := st.Place(was.Gateway)
 	site := Member{Networks: slices.Concat(was.Networks, gateway.Networks)}
-	heirs := lists.Filter(now, func(h holding) bool { return h.Subnet.Overlaps(was.Subnet) && slices.ContainsFunc(h.Networks, site.In) })
+	heirs := lists.Filter(holdings(lists.Filter(st.routers, site.Shares), st.Closed()), func(h holding) bool {
+		return h.Subnet.Overlaps(was.Subnet) && slices.ContainsFunc(h.Networks, site.In)
+	})
 	var b netipx.IPSetBuilder
 	for _, h := range heirs {
 		b.AddPrefix(h.Subnet)

@@ -79,13 +79,13 @@ func (r *Roster) Unlisted(c *Change) []netip.Prefix {
 	for _, e := range c.Networks {
 		added = append(added, e.Range)
 	}
-	added = lists.Filter(added, func(p netip.Prefix) bool { return checkPrefix(p) == nil })
-	if len(added) == 0 {
-		return nil
-	}
 	var b netipx.IPSetBuilder
 	for _, block := range PrivateBlocks {
 		b.AddPrefix(block)
+	}
+	private, _ := b.IPSet() // all are valid
+	if added = lists.Filter(added, func(p netip.Prefix) bool { return checkPrefix(p) == nil && !private.ContainsPrefix(p) }); len(added) == 0 {
+		return nil
 	}
 	for _, pool := range r.Pools() {
 		b.AddPrefix(pool.Range)
