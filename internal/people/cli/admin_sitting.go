@@ -49,8 +49,6 @@ type sitting struct {
 	word word
 	// force is the owner's word that a former quorum is to be closed even if a site is cut off.
 	force bool
-	// phonesUpdated is the flag that phonesUpdatedFlag adds.
-	phonesUpdated bool
 	// wantLog is the start of the id of the log that the owner means, if they said.
 	wantLog string
 	// reason goes into the change that the sitting proposes.
@@ -116,7 +114,6 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 			return err
 		}
 		s.wantLog, s.reason = log, reason
-		s.phonesUpdated, _ = cmd.Flags().GetBool(phonesUpdated) // most commands have no such flag
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
@@ -233,7 +230,7 @@ func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, er
 		return item, withNext(err, "nothing was signed")
 	}
 	if isNew := item.Stage == ""; isNew && !p.Reseat && !s.delegated() {
-		if err := s.checkPhones(p.Change); err != nil {
+		if err := s.view.Roster().CheckPhones(&p.Change); err != nil {
 			return item, err
 		}
 		var amended bool

@@ -8,11 +8,6 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-const phonesUpdated = "phones-updated"
-
-// checkPhones refuses a new change that would have phones send in the clear, also where the log's format would take it.
-func (s *sitting) checkPhones(c roster.Change) error { return s.view.Roster().CheckPhones(&c) }
-
 // comingSubnets returns the public subnets and ranges of the waiting changes, whose proposers may not have known of a phone.
 // From roster.PhoneFormat on, the log refuses them instead.
 func (a *app) comingSubnets(l *chain.Ledger) (coming []netip.Prefix) {
