@@ -68,7 +68,8 @@ func newClinic(t *testing.T) *clinic {
 	c.records.Echo(":23")
 	c.phoneAddr = rig.RunStockApp(t, c.phone, c.Gateway.Qmesh("phone", "show", "phone.phone", "--text", "--endpoint", shared+":41820"))
 	c.strays = map[string]func() int{
-		"left the clinic in the clear":                     rig.Counter(c.site.Router, "prerouting", "ip daddr 10.52.0.0/14"),
+		"left the clinic in the clear":                     rig.Witness(t, c.site.Router, "ip daddr 10.52.0.0/14"),
+		"left the clinic from a mesh address":              rig.Witness(t, c.site.Router, "ip saddr 10.52.0.0/14"),
 		"left the other site in the clear":                 rig.Counter(hq.Router, "prerouting", "ip daddr 10.52.0.0/14"),
 		"reached another machine at the scanner's address": rig.Counter(machine(t, hq, "twin", scannerAt), "input", "ip daddr "+scannerAt),
 		"reached a port that no rule opens":                rig.Counter(c.scanner, "input", "th dport 23 meta l4proto { tcp, udp }"),

@@ -46,8 +46,6 @@ func TestAClashingHomeKeepsItsRouterAndResolverAndNoMore(t *testing.T) {
 	routedBox(t, m.Gateway, "box")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
-	sendFrom(laptop.Host, 0, "192.168.1.50:104")
-	awaitFenced(laptop, "192.168.1.50")
 	h := newHome(t, m)
 	clear := rig.Counter(h.printer, "prerouting", "ip daddr 192.168.1.9")
 	h.goHome(laptop)

@@ -195,6 +195,17 @@ func (r *randomHost) addUplink() {
 	r.expect(modem, network+".2"+servicePort)
 }
 
+// claimOwnAddress has the owner say that a routed address is the member's. Until then the member must not answer in the clinic's machine's place.
+func (r *randomHost) claimOwnAddress() {
+	if !slices.Contains(r.routed, r.lan) || r.atClinic {
+		return
+	}
+	r.member.Status() // which waits for the guards
+	rig.MustNotEcho(r.t, r.member.Host, "tcp", r.lan+".50"+servicePort)
+	r.member.Qmesh("local", "subnet", r.lan+".50/32", r.uplink)
+	r.member.Status()
+}
+
 // failures tries every flow at once.
 func (r *randomHost) failures() error {
 	var running sync.WaitGroup
@@ -290,6 +301,7 @@ func TestOnRandomHostsTheGuardsStopTheMeshsPacketsAndNoOthers(t *testing.T) {
 			if r.atClinic {
 				awaitFenced(r.member, "proofs")
 			}
+			r.claimOwnAddress()
 			holds("with the daemon", true)
 			r.m.Gateway.Daemon.Stop(os.Kill)
 			r.renewed(t)

@@ -1,9 +1,12 @@
 package guards
 
 import (
+	"bytes"
 	"errors"
+	"net"
 	"os"
 	"testing"
+	"time"
 
 	"qmesh/e2e/rig"
 	ns "qmesh/internal/proof/netnstest"
@@ -136,5 +139,44 @@ func TestADaemonFindsItsHubThroughAResolverThatTheGuardsKeepInTheMesh(t *testing
 			greet(t, m.Gateway.Host, ":104")
 			awaitGreeter(t, laptop.Host, m.Gateway.Addr+":104", "gateway")
 		})
+	}
+}
+
+// The gateway's programs ask a local stub, which may encrypt. The stub's own server is listed where systemd-resolved lists it.
+func TestAPhonesQueryGoesOnlyToTheResolverThatItsGatewayUses(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft", "dig", "wireguard-go", "wg", "wg-quick")
+	m := ns.NewMesh(t, 1)
+	provider, phone := m.NewHost("provider"), m.NewHost("phone")
+	clear := rig.Counter(provider, "prerouting", "th dport 53")
+	m.Gateway.Shell("echo nameserver 127.0.0.53 >resolv.conf; mkdir -p /run/systemd/resolve; echo nameserver 10.0.0.2 >/run/systemd/resolve/resolv.conf")
+	stub, err := ns.Inside(m.Gateway.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", "127.0.0.53:53") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { stub.Close() })
+	go func() {
+		const isAnswer, noSuchName, refusal = 0x80, 3, 5
+		for message := make([]byte, 512); ; {
+			n, from, err := stub.ReadFrom(message)
+			if err != nil {
+				return
+			}
+			message[2], message[3] = message[2]|isAnswer, refusal
+			if bytes.Contains(message[:n], []byte("slow")) {
+				time.Sleep(2500 * time.Millisecond)
+				message[3] = noSuchName
+			}
+			_, _ = stub.WriteTo(message[:n], from)
+		}
+	}()
+	m.Change("phone", "add", "phone", "--via", "gateway")
+	rig.RunStockApp(t, phone, m.Gateway.Qmesh("phone", "show", "phone.phone", "--text"))
+	rig.Resolves(t, phone, m.Gateway.Addr, "@10.52.0.1", "gateway.clinic.qmesh.internal")
+	for name, want := range map[string]string{"refused.example": "SERVFAIL", "slow.example": "NXDOMAIN"} {
+		rig.WantText(t, phone.Run("dig", "+tries=1", "+time=10", "@10.52.0.1", name), want)
+	}
+	if clear() != 0 {
+		t.Errorf("%d queries went round the stub", clear())
 	}
 }

@@ -3,10 +3,8 @@
 - **Found by** an independent tester (a model) of the data path.
 - **How it showed.** A home gave a laptop the address of its clinic's scanner. The laptop's connections for the scanner reached its own viewer, and `why` knew nothing of it.
 - **Cause.** The kernel delivers a packet for a local address before it reads any route, and the guards let all that stays on the machine pass.
-- **Fix.** The fence keeps the last 64 routed machines that the device has called through the tunnel. If a LAN gives it one of those addresses, the guards refuse that, and `why` says so. They spare a machine that has been proved to have the address at the clinic, or is its own name server.
-- **Failed attempt.** Refusing every unproved own address in a routed subnet failed the test of random hosts, and rightly. A server on a LAN that its gateway reaches through a router is never proved, and could not have called itself.
-- **Second fix.** A new tester's laptop had used the scanner only at the clinic, with no tunnel. The rule now also covers a subnet where the machine has been proved under other addresses only.
-- **Third fix.** The refusal outlasts the daemon, and Windows has it too, though only its model has run that. A machine that has left the clinic where it was proved refuses any routed address on that link. At first it did so on every link, and a new tester's server on two LANs could not call itself with one cable out.
-- **Cost.** At such a home, programs cannot call the laptop by its LAN address. The fence is saved again for each new machine that is called.
-- **What is left.** A first call by a laptop whose link has never been proved anywhere. It has the same log, addresses and history as that server, so no rule can refuse one and spare the other.
-- **Test.** `TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers` in `internal/device/host/netplan`, `TestTheFiltersKeepTheGuardsPromises` in `winfw` beside it, and `TestAClashingHomeKeepsItsRouterAndResolverAndNoMore` in `e2e/guards`.
+- **Three guesses that fell short.** Each tried to tell a laptop from a server that calls itself on a LAN which no gateway can prove. The first kept the last 64 routed machines that the device had called. The second added subnets where it had been proved under other addresses, and the third any adapter that had been at some clinic. A new laptop's first call still went wrong, since it has the same log, addresses and history as that server.
+- **Fix.** Nothing is guessed. A machine's call to its own address in a routed subnet is refused, unless its link's present or last proof was under that address, its owner has named the link, or it is its own name server. The list of called machines left the packet path, and the fence is no longer saved again for each new one.
+- **Wrong guess.** The remembered places seemed enough for the last proof. But they need a router's MAC, so a clinic's own router could not call itself after a reboot with its gateway dead. The fence now records each link's last proofs.
+- **Cost.** The server on a LAN with no proof needs `qmesh local subnet ADDRESS/32 LINK` once, which `why` prints. This was refused at first for that cost. But a refusal is seen at once, and a call that reaches the wrong machine is not.
+- **Test.** `TestAMachineBorrowsARoutedAddressUntilAProofOrTheOwnerSaysOtherwise` in `internal/device/host/netplan`, `TestTheFiltersKeepTheGuardsPromises` in `winfw` beside it, and in `e2e/guards` `TestAClashingHomeKeepsItsRouterAndResolverAndNoMore` and the test of random hosts.

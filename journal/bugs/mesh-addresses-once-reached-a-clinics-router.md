@@ -6,4 +6,6 @@
 
 **Tried.** 115 more runs passed. In 24 of them eight copies shared two cores, and in 9 or more the daemons and the phone's app were paused at random.
 
-**Still open.** Two ways for such packets have since been closed: [a daemon's answers to a phone](gateway-answers-a-phones-mesh-address-by-the-router.md), and [answers from a LAN address](answers-from-a-lan-address-leave-by-the-router.md). Nothing shows that it was either. To find the sender, have the router add each such packet's MAC, addresses and ports to an nftables set, and run the test beside others that starve it.
+**Still open.** Two ways for such packets have since been closed: [a daemon's answers to a phone](gateway-answers-a-phones-mesh-address-by-the-router.md), and [answers from a LAN address](answers-from-a-lan-address-leave-by-the-router.md). Nothing shows that it was either. Nor was it [the answers to strangers](strangers-were-answered-from-a-mesh-address.md): those came from a mesh address, and the router counted packets that went to one.
+
+The tests of pairs now count both directions, and log each such packet's MAC, addresses and ports. So the next failure will name its sender.

@@ -8,6 +8,6 @@
 
 **Fix.** The filter copies such a packet into the tunnel and drops the original. The gate judges it and its answer, and hands both back to the kernel. The first attempt routed the answer into the tunnel again, so it now bears a mark.
 
-**Cost.** A gateway's kernel needs `nft_dup_ipv4`. The copy cannot be fragmented, so a datagram must fit the tunnel's MTU.
+**Cost.** A gateway's kernel needs `nft_dup_ipv4`. At first [large datagrams were lost](large-datagrams-never-reach-a-gateways-mesh-address.md).
 
 **Test.** `TestTheLeaderAndItsSubnetReachEachOtherByTheRules` in `internal/core/policy`, and `TestAScannerReachesEitherBoxByTheRulesWhicheverLeads` in `e2e/gateways`.

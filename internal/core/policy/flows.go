@@ -2,7 +2,6 @@ package policy
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -104,8 +103,6 @@ type flowTable struct {
 	heirs map[[4]byte][4]byte
 	// diary is read for the disk, and mirror for a partner.
 	diary, mirror diary
-	// called waits for Gate.Called.
-	called []netip.Addr
 }
 
 type fragmentKey struct {
@@ -161,7 +158,6 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
-	p.noteCall(h, from, to)
 	return ""
 }
 

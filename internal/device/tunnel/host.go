@@ -37,7 +37,7 @@ func (t *Tunnel) openHost() (err error) {
 	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
 		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		Astray: func() bool { return t.seat.Astray() }, Called: t.filter.Gate.Called, AddressesOf: addressesOf,
+		Astray: func() bool { return t.seat.Astray() }, AddressesOf: addressesOf,
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {

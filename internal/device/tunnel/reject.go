@@ -44,6 +44,10 @@ func (t *Tunnel) refuseLocal(v *view.View, packet []byte, refusal wire.Refusal) 
 		return
 	}
 	t.counts.drop(refusal, 1)
+	// An answer to a stranger whose packet was routed in here would take a mesh address out by another link.
+	if t.host != nil && refusal != wire.ErrMalformed && !t.host.Owns(ippacket.Addr(header.IPv4(packet).SourceAddress())) {
+		return
+	}
 	if reply := t.rejection(v, packet, refusal); reply != nil {
 		t.deliver(reply)
 	}

@@ -3,8 +3,6 @@
 package netmon
 
 import (
-	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -12,17 +10,6 @@ import (
 
 // longestSilence is how long it is believed that nothing has changed. These systems do not say when an announcement is lost.
 const longestSilence = 5 * time.Second
-
-// A Neighbour is another machine on the link with some index.
-type Neighbour struct {
-	Link int
-	Addr netip.Addr
-}
-
-// isUnicast leaves out what an ARP table has for broadcasts, and for hosts that have not answered.
-func isUnicast(mac net.HardwareAddr) bool {
-	return len(mac) > 0 && mac[0]&1 == 0 && slices.Max(mac) > 0
-}
 
 // A Monitor passes on the system's announcements of links, addresses and routes.
 // Its zero value is ready, and listens for as long as it has any subscriber.

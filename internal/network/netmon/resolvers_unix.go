@@ -18,8 +18,8 @@ func Resolvers() (servers []netip.Addr, search []string, _ error) {
 	return readResolvers(resolverFiles)
 }
 
-// FirstResolvers returns those that the machine's programs ask. The others stand behind a local stub.
-func FirstResolvers() []netip.Addr {
+// SystemResolvers returns those that the machine's programs ask. The others stand behind a local stub.
+func SystemResolvers() []netip.Addr {
 	servers, _, _ := readResolvers(resolverFiles[:1]) // Resolvers fails too
 	return servers
 }

@@ -2,7 +2,6 @@ package netmon
 
 import (
 	"errors"
-	"net"
 	"net/netip"
 	"os"
 
@@ -63,40 +62,3 @@ func ipv4At(addrs []route.Addr, at int) netip.Addr {
 	return netip.Addr{}
 }
 
-// routesWith returns the IPv4 routes that have a flag.
-func routesWith(flag int) (routes []*route.RouteMessage, _ error) {
-	table, err := route.FetchRIB(unix.AF_INET, unix.NET_RT_FLAGS, flag)
-	if err != nil {
-		return nil, err
-	}
-	messages, err := route.ParseRIB(unix.NET_RT_FLAGS, table)
-	for _, m := range messages {
-		if r, ok := m.(*route.RouteMessage); ok {
-			routes = append(routes, r)
-		}
-	}
-	return routes, err
-}
-
-// Routers returns the next hops of the IPv4 default routes.
-func Routers() (routers []Neighbour, _ error) {
-	routes, err := routesWith(unix.RTF_GATEWAY)
-	for _, r := range routes {
-		if router := ipv4At(r.Addrs, unix.RTAX_GATEWAY); router.IsValid() && ipv4At(r.Addrs, unix.RTAX_DST).IsUnspecified() {
-			routers = append(routers, Neighbour{r.Index, router})
-		}
-	}
-	return routers, err
-}
-
-// MACs returns the ARP table, or nothing if it cannot be read.
-func MACs() map[Neighbour]net.HardwareAddr {
-	routes, _ := routesWith(unix.RTF_LLINFO)
-	macs := map[Neighbour]net.HardwareAddr{}
-	for _, r := range routes {
-		if link, ok := addrAt(r.Addrs, unix.RTAX_GATEWAY).(*route.LinkAddr); ok && isUnicast(link.Addr) {
-			macs[Neighbour{r.Index, ipv4At(r.Addrs, unix.RTAX_DST)}] = link.Addr
-		}
-	}
-	return macs
-}

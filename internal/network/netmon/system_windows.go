@@ -6,12 +6,24 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"unsafe"
 
 	"go4.org/netipx"
 	"golang.org/x/sys/windows"
 	"golang.zx2c4.com/wireguard/windows/tunnel/winipcfg"
 )
+
+// A Neighbour is another machine on the link with some index.
+type Neighbour struct {
+	Link int
+	Addr netip.Addr
+}
+
+// isUnicast leaves out what an ARP table has for broadcasts, and for hosts that have not answered.
+func isUnicast(mac net.HardwareAddr) bool {
+	return len(mac) > 0 && mac[0]&1 == 0 && slices.Max(mac) > 0
+}
 
 func listen(heard func(link int, lost bool)) (stop func(), _ error) {
 	links, linksErr := winipcfg.RegisterInterfaceChangeCallback(func(_ winipcfg.MibNotificationType, changed *winipcfg.MibIPInterfaceRow) {
@@ -63,11 +75,26 @@ func Resolvers() (servers []netip.Addr, search []string, _ error) {
 	all, err := adapters()
 	for _, a := range all {
 		for server := a.FirstDNSServerAddress; server != nil; server = server.Next {
-			r.addServer(server.Address.IP().String())
+			r.addAdapterServer(server.Address.IP(), a.IPv6IfIndex)
 		}
 		r.addDomain(a.DNSSuffix())
 	}
 	return r.servers, r.search, err
+}
+
+// placeholders holds the servers that Windows lists for an adapter which has been given none for IPv6.
+var placeholders = netip.MustParsePrefix("fec0:0:0:ffff::/126")
+
+// addAdapterServer gives a link-local server its adapter as its zone, without which it cannot be dialled.
+func (r *resolvers) addAdapterServer(ip net.IP, adapter uint32) {
+	server, _ := netipx.FromStdIP(ip) // addServer leaves out the zero value
+	if placeholders.Contains(server) {
+		return
+	}
+	if server.IsLinkLocalUnicast() {
+		server = server.WithZone(strconv.FormatUint(uint64(adapter), 10))
+	}
+	r.addServer(server.String())
 }
 
 var getIPNetTable = windows.NewLazySystemDLL("iphlpapi.dll").NewProc("GetIpNetTable")
@@ -95,8 +122,8 @@ func MACs() map[Neighbour]net.HardwareAddr {
 	return macs
 }
 
-// FirstResolvers returns those that the machine's programs ask, which here is all.
-func FirstResolvers() []netip.Addr {
+// SystemResolvers returns those that the machine's programs ask, which here is all.
+func SystemResolvers() []netip.Addr {
 	servers, _, _ := Resolvers() // which tells of a failure
 	return servers
 }

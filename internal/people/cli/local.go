@@ -81,7 +81,7 @@ func (a *app) localSubnetCommand() *cobra.Command {
 		Short: "Name the link that leads to a routed subnet",
 		Long: `A gateway needs this if it routes only a part of its LAN, or reaches the subnet by
 its default route. It then sends the subnet's traffic, in the clear, by that link
-and no other. On macOS and Windows, it also stands in for the gateway's proof of
+and no other. On Windows, it also stands in for the gateway's proof of
 that LAN, so use it there only on a machine that never leaves its clinic.`,
 		Example: "  sudo qmesh local subnet 192.168.1.48/28 eth1\n  sudo qmesh local subnet 192.168.1.48/28 --remove",
 		Args: func(cmd *cobra.Command, args []string) error {

@@ -61,7 +61,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	f, t := cmd.Flags(), &u.config.Tunnel
 	f.StringVar(&u.listen, "listen", "", fmt.Sprintf("listen on `ADDR:PORT` (default: the endpoint's port, or %d)", transport.DefaultPort))
 	f.StringArrayVar(&u.config.Endpoints, "endpoint", nil, endpointHelp+"; replaces those given to init or join")
-	f.BoolVar(&t.Userspace, "userspace", !guard.FailsClosed, "use no TUN interface, and need no root")
+	f.BoolVar(&t.Userspace, "userspace", !guard.Available, "use no TUN interface, and need no root")
 	f.StringArrayVar(&u.forwards, "forward", nil, "carry a local port into the mesh: `PROTO/LOCAL:PORT=DEVICE:PORT`; repeatable")
 	f.StringArrayVar(&u.exposes, "expose", nil, "carry a mesh port out to a host: `PROTO/PORT=HOST:PORT`; repeatable")
 	f.StringVar(&t.Socks5, "socks5", "", "serve a SOCKS5 proxy into the mesh on `ADDR:PORT`")
@@ -88,6 +88,9 @@ func (u *upFlags) parse(a *app) (err error) {
 		if u.config.Listen, err = netip.ParseAddrPort(u.listen); err != nil {
 			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
 		}
+	}
+	if !u.config.Tunnel.Userspace && !guard.Available {
+		return fmt.Errorf("%w, so a TUN interface is not safe here: leave out --userspace=false, and use --forward, --expose or --socks5", guard.ErrNone)
 	}
 	if t := u.config.Tunnel; t.Userspace && t.Interface != "" { // which must not keep a service from starting
 		a.notef("WARNING: --interface does nothing with --userspace.")

@@ -33,12 +33,15 @@ const (
 	shortestPause, longestPause = 100 * time.Millisecond, 5 * time.Second
 	// rest keeps a storm of changes from taking more than half a core.
 	rest = 5 * time.Millisecond
-	// Only Linux announces every change that matters, and only macOS has no packet filter.
-	onLinux, hasFilter = runtime.GOOS == "linux", runtime.GOOS != "darwin"
+	// Only Linux announces every change that matters.
+	onLinux = runtime.GOOS == "linux"
 )
 
-// FailsClosed is false on a system where packets for the mesh leave in the clear once a TUN interface has gone.
-const FailsClosed = hasFilter
+// Available is false on a system with no guards. It may have no TUN interface, since packets for the mesh would leave in the clear once that had gone.
+const Available = runtime.GOOS != "darwin"
+
+// ErrNone is the refusal on such a system.
+var ErrNone = errors.New("only Linux and Windows have guards")
 
 var errSecondDaemon = errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
 
@@ -69,8 +72,6 @@ type Config struct {
 	Layout        func() *policy.Layout
 	// Astray is pair.Seat's.
 	Astray func() bool
-	// Called is policy.Gate's.
-	Called func(earlier []netip.Addr) []netip.Addr
 	// AddressesOf returns a member's own addresses, as far as they are known.
 	AddressesOf func(wire.Key) []netip.AddrPort
 	// Port returns the daemon's own UDP port.
@@ -88,6 +89,7 @@ type Guards struct {
 	asker    *onlink.Asker
 	settings hostconf.File
 	signIn   signIn
+	own      ownAddresses
 	changed  chan struct{}
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -225,12 +227,9 @@ func (g *Guards) update() (pause time.Duration) {
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
 	s.Astray = wasAstray || g.cfg.Astray()
-	s.Called = g.cfg.Called(s.Called)
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.AddressesOf)
-	if hasFilter { // routes alone would open every port of the name server
-		s.Familiar = familiar(s.Learned, g.local)
-	}
+	s.Familiar = familiar(s.Learned, g.local)
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {
@@ -260,7 +259,7 @@ func (g *Guards) Obstacles(host netip.Addr) (texts, suspected []string) {
 			texts = append(texts, o.Text)
 		}
 	}
-	if hasFilter && slices.Contains(g.inForce.Load().Borrowed, host) {
+	if slices.Contains(g.inForce.Load().Borrowed, host) {
 		texts = append(texts, fmt.Sprintf("the local network has given %s to this machine itself: call the clinic's machine by its name or its unique address. "+
 			"If this machine has taken its place, run 'qmesh local subnet %[1]s/32 LINK'", host))
 	}

@@ -2,45 +2,44 @@ package guard
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"net/netip"
+
+	"github.com/gaissmai/bart"
 
 	"qmesh/internal/device/host/hostconf"
 	"qmesh/internal/device/host/netplan"
 	"qmesh/internal/network/netmon"
 )
 
-// A host here has only routes, which go with the daemon.
-type host struct{ *lookout }
-
-func openHost(d Device, monitor *netmon.Monitor, changed func()) (*host, error) {
-	l, err := openLookout(d, monitor, changed)
-	return &host{l}, err
-}
-
-func (h *host) close() error {
-	h.unsubscribe()
-	return nil
-}
-
-func (h *host) standing() netplan.Standing { return netplan.Standing{} }
-
-func (h *host) apply(plan netplan.Plan) []string {
-	if _, err := h.device.Configure(plan); err != nil {
-		return []string{fmt.Sprintf("the tunnel is off until its routes are in force, and mesh traffic may leave in the clear: %v", err)}
-	}
-	return nil
-}
-
-var errNoGuard = errors.New("only Linux and Windows have guards")
-
 // Raise fails here.
-func Raise(netplan.Fence, hostconf.Settings) error { return errNoGuard }
+func Raise(netplan.Fence, hostconf.Settings) error { return ErrNone }
 
 // Watch fails here.
 func Watch(context.Context, func() (netplan.Fence, hostconf.Settings), func([]string)) error {
-	return errNoGuard
+	return ErrNone
 }
 
 // Remove fails here.
-func Remove() error { return errNoGuard }
+func Remove() error { return ErrNone }
+
+func openHost(Device, *netmon.Monitor, func()) (*host, error) { return nil, ErrNone }
+
+// No host is ever opened, so the rest only lets the package compile.
+type host struct {
+	scan             func(*bart.Lite) (netplan.Neighbourhood, error)
+	apply            func(netplan.Plan) []string
+	standing         func() netplan.Standing
+	stirred          func() bool
+	generation       func() int
+	inspect, dropped func() []string
+	close            func() error
+}
+
+var (
+	forwards           func() bool
+	forwardingProblems func(serves bool) []string
+	dropQueued         func(...netplan.Network) error
+	endFlows           func(netplan.Plan, []netplan.Network) error
+	routerMAC          func(netplan.Link, netip.Addr) string
+	someNeighbour      func(netplan.Link, netip.Prefix) netip.Addr
+)

@@ -92,8 +92,9 @@ func (k *keeper) look() {
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was netplan.Learned) netplan.Learned {
-	now := netplan.Learned{Proofs: keepProofs(was.Proofs, k.local), Astray: was.Astray, Called: was.Called}
+	now := netplan.Learned{Proofs: keepProofs(was.Proofs, k.local), Astray: was.Astray}
 	now.Places = keepPlaces(was.Places, now.Proofs)
+	now.LastProofs = keepLastProofs(was, now.Proofs)
 	k.departures.lose(was.Proofs, now.Proofs)
 	return now
 }

@@ -85,6 +85,18 @@ func keepPlaces(places, proofs []netplan.Proof) []netplan.Proof {
 	return places[max(len(places)-maxPlaces, 0):]
 }
 
+// keepLastProofs replaces those of each link that has proofs now. A fence that an earlier release saved has only places.
+func keepLastProofs(was netplan.Learned, proofs []netplan.Proof) []netplan.Proof {
+	last := was.LastProofs
+	if last == nil {
+		last = was.Places
+	}
+	last = slices.DeleteFunc(slices.Clone(last), func(old netplan.Proof) bool {
+		return slices.ContainsFunc(proofs, func(p netplan.Proof) bool { return p.Link.Name == old.Link.Name })
+	})
+	return append(last[max(len(last)-maxPlaces, 0):], proofs...)
+}
+
 // familiar returns the unproved networks on which the router of a place answers with its MAC. Anyone who has
 // been at the clinic could copy that, so it opens only DNS. But no home or hotel has it by chance.
 func familiar(known netplan.Learned, n netplan.Neighbourhood) (found []netplan.Network) {

@@ -121,10 +121,11 @@ var (
 	underWay    = tcpFlags(ack, ack)
 	opensTCP    = tcpFlags(syn|ack, syn)
 	endsTCP     = rule(proto(unix.IPPROTO_TCP), transport(13, 1), masked(fin|rst), isNot(0))
+	mayFragment = rule(phrase{&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 6, Len: 1, DestRegister: 1}}, masked(dontFragment), is(0))
 	unreachable = rule(proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpUnreachable))
 )
 
-const icmpUnreachable = 3
+const icmpUnreachable, dontFragment = 3, 0x40
 
 // A side is where a packet comes from, or where it goes.
 type side struct {

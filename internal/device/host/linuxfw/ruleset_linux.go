@@ -497,8 +497,20 @@ func staysOnLink() []phrase {
 
 // takeOn judges the source of a packet that is passed on.
 func (r ruleset) takeOn() []phrase {
-	rules := append(r.throughTunnel(from), rule(hasMark(othersMark), accept))
-	return append(rules, rule(from.in(ownSet), to.in(fencedSet), jump(fromServedChain)), jump(comeChain), jump("unwelcome"))
+	return append(r.outOfTunnel(),
+		rule(hasMark(othersMark), accept), rule(from.in(ownSet), to.in(fencedSet), jump(fromServedChain)), jump(comeChain), jump("unwelcome"))
+}
+
+// outOfTunnel passes what the tunnel has brought on to a served host, a guest or a published port, and to nobody else.
+func (r ruleset) outOfTunnel() []phrase {
+	if r.tunnel == "" {
+		return nil
+	}
+	rules := append(r.throughTunnel(to), rule(to.in(ownSet), accept), jump(toGuestChain))
+	if r.Forwards {
+		rules = append(rules, rule(published, accept))
+	}
+	return only(from.link(r.tunnel), append(rules, jump("stray")))
 }
 
 // release lets go of what is others', unless NAT has made it this machine's.

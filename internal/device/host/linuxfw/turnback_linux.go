@@ -1,6 +1,10 @@
 package linuxfw
 
-import "github.com/google/nftables/expr"
+import (
+	"net/netip"
+
+	"github.com/google/nftables/expr"
+)
 
 // A served host reaches this machine's mesh address as it reaches any member's: through the gate, in both directions.
 // The daemon hands each packet that passes back to the kernel.
@@ -11,12 +15,12 @@ func (r ruleset) toGate() []phrase {
 		return nil
 	}
 	served := rule(to.host(r.Address), from.in(ownSet), from.notHost(r.Address))
-	divert := phrase{
-		&expr.Immediate{Register: 1, Data: r.Resolver.AsSlice()}, // as a next hop that lies in the tunnel
-		&expr.Dup{RegAddr: 1},
-		&expr.Verdict{Kind: expr.VerdictDrop},
+	divert := func(hop netip.Addr) phrase {
+		return rule(phrase{&expr.Immediate{Register: 1, Data: hop.AsSlice()}, &expr.Dup{RegAddr: 1}}, drop)
 	}
-	return []phrase{rule(served, jump(fromServedChain)), rule(served, divert)}
+	// Both hops lie in the tunnel. The kernel sets "don't fragment" on its copy, so what may be fragmented
+	// takes the route to the spare address, which has room for any size, and the daemon cuts it up.
+	return []phrase{rule(served, jump(fromServedChain)), rule(served, mayFragment, divert(r.Spare)), rule(served, divert(r.Resolver))}
 }
 
 // markFromGate has the answers that the gate has passed routed to the host, and not into the tunnel again.

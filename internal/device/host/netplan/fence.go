@@ -40,10 +40,10 @@ type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
 	// Places are the latest proofs that knew their router's MAC. They outlast a reboot and their gateway.
 	Places []Proof `json:"places,omitempty"`
+	// LastProofs are the last that each link has had, by its name. They outlast a reboot too.
+	LastProofs []Proof `json:"last_proofs,omitempty"`
 	// Astray is true while this member of a pair may be on another LAN with its subnets' numbers.
 	Astray bool `json:"astray,omitempty"`
-	// Called are the routed machines that this one has lately called through the tunnel by their plain addresses.
-	Called []netip.Addr `json:"called,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

@@ -283,31 +283,15 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 	}
 }
 
-// borrows reports whether an uplink has given this machine an address that is or may be another's, with no sign that it has
-// taken that machine's place. A server must go on calling itself where its gateway is dead, or is on another LAN and proves nothing.
+// borrows reports whether this machine has an address of a routed subnet, with nothing to show that it is that subnet's machine.
+// A proof shows it, and so does the link's last one under the same address, since a server must go on calling itself while its gateway is dead.
 func (p *Plan) borrows(local Neighbour, f Fence, s Situation) bool {
-	holds := func(n Network) bool { return n.Prefix.Contains(local.Own) }
-	named := func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name }
-	visited := slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Hosts.Contains(local.Own) })
-	switch {
-	case !visited && !p.travels(local.Link, s.Places) && !slices.Contains(s.Called, local.Own), s.Astray, SetOf(f.Served).Contains(local.Own):
-		return false
-	case slices.ContainsFunc(p.Proved, holds), slices.ContainsFunc(s.Settings.Subnets, named):
-		return false
-	case slices.ContainsFunc(s.Places, func(place Proof) bool { return place.Own == local.Own }):
-		return false
-	}
-	return slices.ContainsFunc(f.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(local.Own) })
-}
-
-// travels reports whether a link has been proved at some clinic, and the machine has none of the addresses that it had there.
-func (p *Plan) travels(link Link, places []Proof) bool {
-	for _, local := range p.Neighbours {
-		if slices.ContainsFunc(places, func(place Proof) bool { return place.Own == local.Own }) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(places, func(place Proof) bool { return place.Link.Name == link.Name })
+	routed := slices.ContainsFunc(f.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(local.Own) })
+	serves := s.Astray || SetOf(f.Served).Contains(local.Own)
+	proved := slices.ContainsFunc(p.Proved, func(n Network) bool { return n.Prefix.Contains(local.Own) }) ||
+		slices.ContainsFunc(s.LastProofs, func(last Proof) bool { return last.Own == local.Own && last.Link.Name == local.Link.Name })
+	named := slices.ContainsFunc(s.Settings.Subnets, func(e hostconf.Subnet) bool { return e.Hosts.Contains(local.Own) && e.Link == local.Link.Name })
+	return routed && !serves && !proved && !named
 }
 
 // ClearsCallers reports whether a new proof has shown that whoever can call this machine from a fenced address is the clinic's.

@@ -201,18 +201,20 @@ func TestTheFirstSuffixStaysGuarded(t *testing.T) {
 	}
 }
 
-func TestAMachineBorrowsOnlyAnAddressThatItKnowsAsAnothers(t *testing.T) {
+func TestAMachineBorrowsARoutedAddressUntilAProofOrTheOwnerSaysOtherwise(t *testing.T) {
 	n := plantest.LAN("192.168.1.5/24", "192.168.1.1")
 	lan := n.Networks[0]
-	called, proofs := []netip.Addr{lan.Own}, []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own}}
+	proofs := []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own}}
 	for name, s := range map[string]netplan.Situation{
-		"away":                     {Learned: netplan.Learned{Called: called}},
-		"proved":                   {Learned: netplan.Learned{Called: called, Proofs: proofs}},
-		"away, after a visit":      {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: lan.Prefix, Own: lan.Own.Next()}}}},
-		"away from another clinic": {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Link: lan.Link, Own: netip.MustParseAddr("192.168.9.5")}}}},
-		"proved on another link":   {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Own: netip.MustParseAddr("192.168.9.5")}}}},
-		"proved once":              {Learned: netplan.Learned{Called: called, Places: proofs}},
-		"named":                    {Learned: netplan.Learned{Called: called}, Settings: hostconf.Settings{Subnets: []hostconf.Subnet{{Hosts: netplan.Single(lan.Own), Link: lan.Link.Name}}}},
+		"away":                         {},
+		"proved":                       {Learned: netplan.Learned{Proofs: proofs}},
+		"away, after a visit":          {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: lan.Prefix, Own: lan.Own.Next()}}}},
+		"away from another clinic":     {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Link: lan.Link, Own: netip.MustParseAddr("192.168.9.5")}}}},
+		"away, named on another link":  {Settings: plantest.Named("192.168.1.5/32", "eth1")},
+		"away, proved on another link": {Learned: netplan.Learned{Places: []netplan.Proof{{Hosts: netip.MustParsePrefix("192.168.9.0/24"), Own: netip.MustParseAddr("192.168.9.5")}}}},
+		"proved once":                  {Learned: netplan.Learned{LastProofs: proofs}},
+		"away, with an address that it had before its last": {Learned: netplan.Learned{Places: proofs, LastProofs: []netplan.Proof{{Link: lan.Link, Own: lan.Own.Next()}}}},
+		"named": {Settings: hostconf.Settings{Subnets: []hostconf.Subnet{{Hosts: netplan.Single(lan.Own), Link: lan.Link.Name}}}},
 	} {
 		if p := netplan.New(plantest.Fence(2, 4), n, s); slices.Contains(p.Borrowed, lan.Own) != strings.HasPrefix(name, "away") {
 			t.Errorf("%s, it borrows %v", name, p.Borrowed)

@@ -32,7 +32,7 @@ func openDevice(name string, mtu int) (*device, error) {
 		return nil, err
 	}
 	d := &device{name: name, mtu: mtu, closed: make(chan struct{})}
-	d.off.Store(runtime.GOOS != "linux") // where there is no filter, until the routes are in force
+	d.off.Store(runtime.GOOS != "linux") // until the routes are in force
 	d.current.Store(&incarnation{reader: t, replaced: make(chan struct{})})
 	return d, nil
 }

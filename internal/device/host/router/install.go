@@ -11,8 +11,7 @@ import (
 	"qmesh/internal/device/host/netplan"
 )
 
-// An Installer sets routes through the tools of macOS and Windows. It believes
-// none of them, since Apple's route exits with 0 when it fails, and reads each route back.
+// An Installer sets routes on Windows. It reads each one back, since another route may still win.
 type Installer struct {
 	SetAddress func(old, next netip.Addr) error
 	Route      func(verb string, prefix netip.Prefix) error

@@ -29,6 +29,8 @@ const (
 	returnTable = 1130120
 
 	tunnelMetric, backstopMetric = 1, 2
+	// widestMTU is the most that the kernel allows a route.
+	widestMTU = 65520
 )
 
 // A routeSlot holds one route, which the next replaces.
@@ -73,6 +75,10 @@ func wantedRoutes(plan netplan.Plan, tunnel int) (wanted []netlink.Route) {
 		source = netip.Addr{}
 	} else if tunnel != 0 {
 		want(netplan.Everywhere, insideTable, tunnelMetric, tunnel, source)
+	}
+	if tunnel != 0 && len(plan.Served) > 0 && plan.Resolver.IsValid() { // for the filter's copies of what served hosts send to the mesh address
+		want(netplan.Single(plan.Spare), fenceTable, tunnelMetric, tunnel, source)
+		wanted[len(wanted)-1].MTU = widestMTU
 	}
 	for _, prefix := range plan.Fenced {
 		if tunnel != 0 {

@@ -107,6 +107,31 @@ func TestJoiningHidesNoDifference(t *testing.T) {
 	}
 }
 
+func TestAPacketThatDoesNotFitComesInFragments(t *testing.T) {
+	for _, more := range []uint8{0, header.IPv4FlagMoreFragments} { // it may be a fragment itself
+		for size := 100; size < 400; size++ {
+			frame := make([]byte, HeaderSize+ipSize+size)
+			packet, start := header.IPv4(frame[HeaderSize:]), uint16(more)*800
+			_, _ = rand.NewChaCha8([32]byte{}).Read(packet)
+			packet.Encode(&header.IPv4Fields{TotalLength: uint16(len(packet)), ID: 7, Flags: more | header.IPv4FlagDontFragment, FragmentOffset: start})
+			var s Splitter
+			var joined []byte
+			for s.Reset(frame); s.More(); {
+				buf := make([]byte, 101)
+				f := header.IPv4(buf[:s.Next(buf)])
+				sound := f.IsValid(len(f)) && f.IsChecksumValid() && f.ID() == 7
+				if !sound || int(f.FragmentOffset()-start) != len(joined) || f.More() != (s.More() || more != 0) {
+					t.Fatalf("of %d bytes, after %d comes %x", size, len(joined), []byte(f))
+				}
+				joined = append(joined, f.Payload()...)
+			}
+			if !bytes.Equal(joined, packet.Payload()) {
+				t.Fatalf("%d bytes come out as %d", size, len(joined))
+			}
+		}
+	}
+}
+
 func TestSumAgreesWithGVisor(t *testing.T) {
 	random := make([]byte, 1<<16)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)

@@ -42,8 +42,12 @@ func runOf(packet []byte) uint8 {
 // More reports whether a packet is left.
 func (s *Splitter) More() bool { return len(s.rest) > 0 }
 
-// Next writes the next packet to buf, and returns its length. If it does not fit, it is dropped and the length is 0.
+// Next writes the next packet to buf, and returns its length. A lone IPv4 packet that does not fit comes in
+// fragments. Any other is dropped, and the length is 0.
 func (s *Splitter) Next(buf []byte) int {
+	if s.headers == 0 && len(s.packet) > len(buf) && len(buf) >= leastFragment && s.packet[0] == plainIPv4 {
+		return s.nextFragment(buf)
+	}
 	payload, before := s.rest[:min(s.size, len(s.rest))], len(s.packet)-s.headers-len(s.rest)
 	s.rest = s.rest[len(payload):]
 	s.count++
@@ -64,6 +68,25 @@ func (s *Splitter) Next(buf []byte) int {
 	resize(packet, len(packet))
 	complete(packet, ipSize, checksumAt(packet))
 	return len(packet)
+}
+
+const leastFragment, plainIPv4 = ipSize + 8, 0x45
+
+// nextFragment ignores "don't fragment", because the kernel has already refused what is too big for its sender's path.
+func (s *Splitter) nextFragment(buf []byte) int {
+	whole := header.IPv4(s.packet)
+	before := max(len(s.packet)-len(s.rest), ipSize)
+	payload := s.packet[before:min(before+(len(buf)-ipSize)&^7, len(s.packet))]
+	s.rest = s.packet[before+len(payload):]
+	fragment, flags := header.IPv4(append(append(buf[:0], whole[:ipSize]...), payload...)), uint8(0)
+	if s.More() || whole.More() {
+		flags = header.IPv4FlagMoreFragments
+	}
+	fragment.SetFlagsFragmentOffset(flags, whole.FragmentOffset()+uint16(before-ipSize))
+	fragment.SetTotalLength(uint16(len(fragment)))
+	fragment.SetChecksum(0)
+	fragment.SetChecksum(^fragment.CalculateChecksum())
+	return len(fragment)
 }
 
 // Describe writes the header of a frame for a stack that is not the kernel's. With partial, the packet is TCP whose

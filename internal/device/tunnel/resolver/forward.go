@@ -18,9 +18,9 @@ import (
 
 const (
 	// A phone waits about 5 s for one name server, so there is time for two of this machine's that are silent.
-	silentUpstreams, upstreamPatience = 2, 2 * time.Second
-	maxDatagram                       = phoneMTU - header.IPv4MinimumSize - header.UDPMinimumSize
-	headerSize                        = 12
+	phonePatience, upstreamPatience = 4 * time.Second, 2 * time.Second
+	maxDatagram                     = phoneMTU - header.IPv4MinimumSize - header.UDPMinimumSize
+	headerSize                      = 12
 	// The third byte of a message holds the truncated flag, and the fourth the other two.
 	truncatedFlag, recursionFlag, codeMask = 0x02, 0x80, 0x0f
 )
@@ -33,38 +33,30 @@ func failed(answer []byte) bool {
 	return dns.RCode(answer[3]&codeMask) == dns.RCodeServerFailure
 }
 
-// forward asks this machine's own name servers. If none answers, it returns the refusal as a failure, on which the phone asks its next server.
+// forward asks the name servers that this machine's own programs ask, and never those behind a local stub, which may
+// encrypt, check or filter. If none answers, it returns the refusal as a failure, on which the phone asks its next server.
 func forward(ctx context.Context, r *roster.Roster, network string, query, refusal []byte) []byte {
-	servers, _, _ := netmon.Resolvers() // with none, the query fails
-	servers = slices.DeleteFunc(servers, func(a netip.Addr) bool {
-		return slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == a })
-	})
-	var at, behind []netip.AddrPort
-	first := netmon.FirstResolvers()
-	for _, server := range servers {
-		if slices.Contains(first, server) {
-			at = append(at, netip.AddrPortFrom(server, names.Port))
-		} else {
-			behind = append(behind, netip.AddrPortFrom(server, names.Port))
+	var servers []netip.AddrPort
+	for _, server := range netmon.SystemResolvers() {
+		if !slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == server }) {
+			servers = append(servers, netip.AddrPortFrom(server, names.Port))
 		}
 	}
-	return askInTurn(ctx, at, network, query, refusal, behind...)
+	return askInTurn(ctx, servers, network, query, refusal)
 }
 
-// askInTurn goes on to the servers behind a local stub, unless that has failed: it may have found their answer forged.
-func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte, behind ...netip.AddrPort) []byte {
+// askInTurn gives the last server all the time that is left.
+func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte) []byte {
 	refusal[3] &^= codeMask
-	ctx, cancel := context.WithTimeout(ctx, silentUpstreams*upstreamPatience)
+	ctx, cancel := context.WithTimeout(ctx, phonePatience)
 	defer cancel()
-	doubted := false
-	for i, server := range slices.Concat(servers, behind) {
-		if doubted && i == len(servers) {
-			break
+	for i, server := range servers {
+		patience := upstreamPatience
+		if i == len(servers)-1 {
+			patience = phonePatience
 		}
-		switch answer := exchange(ctx, network, server, query); {
-		case !bytes.HasPrefix(answer, query[:2]), len(answer) < headerSize, refused(answer):
-		case failed(answer):
-			doubted = true
+		switch answer := exchange(ctx, network, server, query, patience); {
+		case !bytes.HasPrefix(answer, query[:2]), len(answer) < headerSize, refused(answer), failed(answer):
 		case network == "udp" && len(answer) > maxDatagram:
 			refusal[2] |= truncatedFlag
 			return refusal
@@ -76,8 +68,8 @@ func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, qu
 	return refusal
 }
 
-func exchange(ctx context.Context, network string, server netip.AddrPort, query []byte) []byte {
-	ctx, cancel := context.WithTimeout(ctx, upstreamPatience)
+func exchange(ctx context.Context, network string, server netip.AddrPort, query []byte, patience time.Duration) []byte {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, err := new(net.Dialer).DialContext(ctx, network, server.String())
 	if err != nil {

@@ -108,15 +108,6 @@ func answering(t *testing.T, codes ...dns.RCode) (servers []netip.AddrPort) {
 	return servers
 }
 
-func TestAQueryDoesNotGoBehindAStubThatHasFailedIt(t *testing.T) {
-	for stub, want := range map[dns.RCode]dns.RCode{dns.RCodeServerFailure: dns.RCodeServerFailure, dns.RCodeRefused: dns.RCodeSuccess} {
-		answer := askInTurn(t.Context(), answering(t, stub), "udp", framedQuery()[2:], framedQuery()[2:], answering(t, dns.RCodeSuccess)...)
-		if code := dns.RCode(answer[3]); code != want {
-			t.Errorf("after the stub's %v the phone gets %v", stub, code)
-		}
-	}
-}
-
 func TestAQueryGoesOnPastAResolverThatRefuses(t *testing.T) {
 	servers := answering(t, dns.RCodeRefused, dns.RCodeServerFailure, dns.RCodeNameError)
 	if code := dns.RCode(askInTurn(t.Context(), servers, "udp", framedQuery()[2:], framedQuery()[2:])[3]); code != dns.RCodeNameError {

@@ -1,5 +1,3 @@
-//go:build darwin || windows
-
 package guard
 
 import (
@@ -13,11 +11,10 @@ import (
 	"github.com/gaissmai/bart"
 
 	"qmesh/internal/device/host/netplan"
-	"qmesh/internal/device/host/onlink"
 	"qmesh/internal/network/netmon"
 )
 
-// A lookout follows the machine's links. These systems keep no count of a link's carrier changes,
+// A lookout follows the machine's links. Windows keeps no count of a link's carrier changes,
 // so only a running process can see a move, and a proof ends with the lookout that saw it made.
 type lookout struct {
 	// device is nil where no daemon runs.
@@ -102,23 +99,6 @@ func someNeighbour(link netplan.Link, hosts netip.Prefix) netip.Addr {
 		}
 	}
 	return netip.Addr{}
-}
-
-// routeTo knows only the attached networks, so any other route counts as the default. Own is set only if the host is this machine.
-func routeTo(host netip.Addr) netplan.Network {
-	source := onlink.SourceFor(host)
-	if source == host || host.IsLoopback() {
-		return netplan.Network{Own: host}
-	}
-	n, _ := attachedNetworks("") // without them there is no route
-	for _, local := range n.Networks {
-		if local.Own == source && local.Prefix.Contains(host) {
-			return netplan.Network{Prefix: local.Prefix, Link: local.Link}
-		} else if local.Own == source {
-			return netplan.Network{Prefix: netplan.Everywhere, Link: local.Link}
-		}
-	}
-	return netplan.Network{}
 }
 
 func forwardingProblems(serves bool) []string {
