@@ -1,6 +1,7 @@
 package guards
 
 import (
+	"os"
 	"testing"
 
 	"qmesh/e2e/rig"
@@ -24,6 +25,71 @@ func TestAMemberAnswersAtItsLANAddressByTheGatewayAndNeverByTheRouter(t *testing
 	awaitGreeter(t, far.Host, "192.168.1.60:104", "server")
 	if clear() != 0 {
 		t.Errorf("%d packets for the mesh reached the router", clear())
+	}
+}
+
+// The callers are routed machines with plain addresses. The server's fence holds the first's subnet and not the second's.
+// The third is on another LAN of the server's own site, and its calls come by the router.
+func TestAnAnswerLeavesByTheNeighbourThatItsCallCameFrom(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	server, near, far := m.Join("server", "clinic"), m.Join("near", "clinic"), m.Join("far", "hq")
+	_, clinic := routedBox(t, m.Gateway, "box")
+	router := m.NewHost("router").Plug(clinic, "192.168.1.254/24")
+	router.Shell(masquerades("oif eth0"))
+	behind := func(gateway *ns.Host, name, network string) *ns.Host {
+		lan := ns.NewSwitch(t)
+		gateway.Plug(lan, network+".1/24").Shell(forwards)
+		h := ns.NewHost(t, name).Plug(lan, network+".9/24")
+		h.Shell("ip route add default via " + network + ".1")
+		return h
+	}
+	remote, annex := []*ns.Host{behind(near.Host, "scanner", "192.168.8"), behind(far.Host, "archive", "192.168.9")}, behind(router, "annex", "192.168.7")
+	clear := rig.Witness(t, router, "ip daddr { 192.168.8.0/23, 10.48.0.0/12 }")
+	server.Shell("ip link del eth0; echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
+	server.Plug(clinic, "192.168.1.50/24").Shell("ip route add default via 192.168.1.254")
+	server.Echo("192.168.1.50:104")
+	container(t, server.Host).Echo(":104")
+	server.Shell("nft 'table ip nat { chain pre { type nat hook prerouting priority -100; meta l4proto { tcp, udp } th dport 8104 dnat to 172.17.0.2:104; }; }'")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Change("route", "add", "gateway", "192.168.7.0/24")
+	m.Change("route", "add", "near", "192.168.8.0/24")
+	m.Change("route", "add", "far", "192.168.9.0/24")
+	m.Change("rules", "add", "clinic", "any -> any any", "any -> 192.168.1.0/24 any",
+		"192.168.8.9 -> 192.168.1.0/24 any", "network:hq,192.168.9.9 -> 192.168.1.0/24 any")
+	awaitFenced(server, "via")
+	answers := func(callers ...*ns.Host) {
+		t.Helper()
+		for _, caller := range callers {
+			for _, address := range []string{"192.168.1.50:104", "192.168.1.50:8104"} {
+				for _, network := range []string{"tcp", "udp"} {
+					ns.Eventually(t, caller.Name+" to "+network+"/"+address, func() error {
+						if clear() != 0 {
+							t.Fatal("answers left by the router")
+						}
+						return rig.Echoes(caller, network, address, 100)
+					})
+				}
+			}
+		}
+	}
+	answers(append(remote, near.Host)...)
+	rig.MustEcho(t, annex, "tcp", "192.168.1.50:104", 100)
+	open := rig.StartTransfer(t, remote[1], "192.168.1.50:104")
+	server.Daemon.Stop(os.Kill)
+	open.Stalls(t)
+	for _, caller := range remote {
+		rig.MustNotEcho(t, caller, "udp", "192.168.1.50:104")
+	}
+	watch := startWatch(t, server)
+	answers(remote...)
+	open.Advances(t)
+	watch.Stop(os.Interrupt)
+	rig.MustNotEcho(t, remote[1], "udp", "192.168.1.50:104")
+	rig.MustEcho(t, server.Host, "tcp", "192.168.1.50:104", 100)
+	if clear() != 0 {
+		t.Error("answers left by the router")
 	}
 }
 

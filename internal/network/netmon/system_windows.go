@@ -69,6 +69,23 @@ func Routers() (routers []Neighbour, _ error) {
 	return routers, err
 }
 
+// A Route leads some hosts to a router.
+type Route struct {
+	Prefix netip.Prefix
+	Neighbour
+}
+
+// Routes returns the IPv4 routes that have a next hop.
+func Routes() (routes []Route, _ error) {
+	rows, err := winipcfg.GetIPForwardTable2(windows.AF_INET)
+	for _, row := range rows {
+		if hop := row.NextHop.Addr(); hop.Is4() && !hop.IsUnspecified() {
+			routes = append(routes, Route{row.DestinationPrefix.Prefix(), Neighbour{int(row.InterfaceIndex), hop}})
+		}
+	}
+	return routes, err
+}
+
 // Resolvers returns the name servers and the search domains of the machine's links.
 func Resolvers() (servers []netip.Addr, search []string, _ error) {
 	var r resolvers

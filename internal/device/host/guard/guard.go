@@ -229,6 +229,7 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Astray = wasAstray || g.cfg.Astray()
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.AddressesOf)
+	s.Callers = callers(s.Callers, layout, g.local)
 	s.Familiar = familiar(s.Learned, g.local)
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))

@@ -40,6 +40,6 @@ var (
 	forwardingProblems func(serves bool) []string
 	dropQueued         func(...netplan.Network) error
 	endFlows           func(netplan.Plan, []netplan.Network) error
-	routerMAC          func(netplan.Link, netip.Addr) string
+	routerMAC, lastMAC func(netplan.Link, netip.Addr) string
 	someNeighbour      func(netplan.Link, netip.Prefix) netip.Addr
 )

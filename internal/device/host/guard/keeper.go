@@ -92,7 +92,7 @@ func (k *keeper) look() {
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was netplan.Learned) netplan.Learned {
-	now := netplan.Learned{Proofs: keepProofs(was.Proofs, k.local), Astray: was.Astray}
+	now := netplan.Learned{Proofs: keepProofs(was.Proofs, k.local), Astray: was.Astray, Callers: was.Callers}
 	now.Places = keepPlaces(was.Places, now.Proofs)
 	now.LastProofs = keepLastProofs(was, now.Proofs)
 	k.departures.lose(was.Proofs, now.Proofs)
@@ -101,6 +101,7 @@ func (k *keeper) keep(was netplan.Learned) netplan.Learned {
 
 // enforce returns what stands in the mesh's way. Each call tries again what has failed.
 func (k *keeper) enforce(s netplan.Situation) []netplan.Obstacle {
+	s.MACs = hopMACs(k.fence, s.Proofs, k.local)
 	if k.unplanned || k.problems != nil || k.departures.pending() || !reflect.DeepEqual(s, k.situation) {
 		k.situation, k.plan, k.unplanned = s, netplan.New(k.fence, k.local, s), false
 		if k.scanErr != nil {

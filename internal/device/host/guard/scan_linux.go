@@ -100,6 +100,17 @@ func routerMAC(link netplan.Link, router netip.Addr) string {
 	return ask.HardwareAddr.String()
 }
 
+// lastMAC is routerMAC, except that it has the kernel ask only if no MAC is known.
+func lastMAC(link netplan.Link, router netip.Addr) string {
+	entries, _ := netlink.NeighList(link.Index, netlink.FAMILY_V4) // without them nothing is known
+	for _, e := range entries {
+		if e.IP.Equal(router.AsSlice()) && e.HardwareAddr != nil {
+			return e.HardwareAddr.String()
+		}
+	}
+	return routerMAC(link, router)
+}
+
 // routeTo returns the route that the kernel would take to a host, or the zero value. Own is set only if the host is this machine.
 func routeTo(host netip.Addr) netplan.Network {
 	routes, err := netlink.RouteGetWithOptions(host.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})

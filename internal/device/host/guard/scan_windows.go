@@ -55,7 +55,7 @@ func dropQueued(...netplan.Network) error { return nil }
 func endFlows(netplan.Plan, []netplan.Network) error { return nil }
 func forwards() bool                                 { return false }
 
-// scan knows the attached networks and the default routes, and no other route.
+// scan counts only the attached networks and the default routes as Networks.
 func (l *lookout) scan(*bart.Lite) (netplan.Neighbourhood, error) {
 	var tunnel string
 	if l.device != nil {
@@ -83,13 +83,22 @@ func (l *lookout) scan(*bart.Lite) (netplan.Neighbourhood, error) {
 			n.Routers, n.Uplinks = append(n.Routers, router.Addr), append(n.Uplinks, netplan.Uplink{Link: link, Router: router.Addr})
 		}
 	}
-	return n, cmp.Or(linksErr, addressesErr, routesErr)
+	routes, othersErr := netmon.Routes()
+	for _, route := range routes {
+		if link, up := n.Links[route.Link]; up && !netplan.IsDefault(route.Prefix) {
+			n.Routes = append(n.Routes, netplan.Route{Prefix: route.Prefix, Uplink: netplan.Uplink{Link: link, Router: route.Addr}})
+		}
+	}
+	return n, cmp.Or(linksErr, addressesErr, routesErr, othersErr)
 }
 
 // routerMAC returns the MAC that has lately answered for a router, if any has.
 func routerMAC(link netplan.Link, router netip.Addr) string {
 	return netmon.MACs()[netmon.Neighbour{Link: link.Index, Addr: router}].String()
 }
+
+// lastMAC knows none, since no filter here could use it.
+func lastMAC(netplan.Link, netip.Addr) string { return "" }
 
 // someNeighbour returns a host whose MAC is known on a link, if there is one.
 func someNeighbour(link netplan.Link, hosts netip.Prefix) netip.Addr {

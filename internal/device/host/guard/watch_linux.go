@@ -63,7 +63,8 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 		return k.pause()
 	})
 	if len(learned.Proofs)+len(k.plan.Live) > 0 && !k.relieved() { // nobody will watch their links
-		k.enforce(netplan.Situation{Settings: k.situation.Settings})
+		learned.Proofs = nil
+		k.enforce(netplan.Situation{Learned: learned, Settings: k.situation.Settings})
 	}
 	return h.close()
 }

@@ -67,6 +67,8 @@ const (
 	heldMark = 0x76000000
 	// TunnelMark has a packet for a fenced address routed into the tunnel, even if its subnet is proved.
 	TunnelMark = 0x77000000
+	// firstGatewayMark and those after it are GatewayMark's.
+	firstGatewayMark = 0x78000000
 )
 
 func hasMark(mark uint32) phrase {

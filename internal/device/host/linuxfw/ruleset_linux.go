@@ -130,6 +130,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 			rule(hasMark(strangerMark), from.host(r.Address), jump("posing")), jump(leaveChain), jump("stray"),
 		})...),
 	)
+	chains = append(chains, r.answerChains()...)
 	if r.watched() && r.Forwards && len(r.Served) > 0 {
 		chains = append(chains, r.keepSources())
 	}
@@ -264,7 +265,7 @@ func (r ruleset) mayLeave() []phrase {
 	if !r.Off {
 		rules = append(append(rules, r.fromGate()...), rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
-	rules = slices.Concat(rules, r.openings(to), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
+	rules = slices.Concat(rules, r.openings(to), r.onlyByGateway(), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
 	if len(r.Neighbours) > 0 {
 		rules = append(rules, rule(answer, held, back))
 	}
@@ -365,7 +366,7 @@ func (r ruleset) steer() []phrase {
 		return nil
 	}
 	mark, answer := rule(setMark(RouteMark), accept), r.answer()
-	rules := slices.Concat(r.keepInTunnel(), r.throughTunnel(from))
+	rules := slices.Concat(r.keepInTunnel(), r.throughTunnel(from), r.turnAnswers(), []phrase{rule(reply, broughtByAGateway, accept)})
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
 			rules = append(rules, rule(from.neighbour(n), original, proto(unix.IPPROTO_UDP), jump(callerChain)))

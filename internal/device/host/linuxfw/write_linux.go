@@ -44,6 +44,7 @@ func (f *Filter) queue(t *nftables.Table, r ruleset, old *netplan.Plan) (err err
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		err = cmp.Or(err, fillSet(c, t, fencedSet, old.Fenced, r.Fenced), fillSet(c, t, rangesSet, old.Ranges, r.Ranges), fillSet(c, t, ownSet, nil, r.OwnHosts()))
+		err = cmp.Or(err, fillSet(c, t, farSet, old.Callers, r.Callers))
 		if r.Unsure {
 			err = cmp.Or(err, fillSet(c, t, nearbySet, old.Nearby, r.Nearby))
 		}

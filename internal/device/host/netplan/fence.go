@@ -41,9 +41,11 @@ type Learned struct {
 	// Places are the latest proofs that knew their router's MAC. They outlast a reboot and their gateway.
 	Places []Proof `json:"places,omitempty"`
 	// LastProofs are the last that each link has had, by its name. They outlast a reboot too.
-	LastProofs []Proof `json:"last_proofs,omitempty"`
+	LastProofs []Proof `json:"latest,omitempty"`
 	// Astray is true while this member of a pair may be on another LAN with its subnets' numbers.
 	Astray bool `json:"astray,omitempty"`
+	// Callers are the subnets that a rule connects with a LAN address of this machine. The fence need not hold them.
+	Callers []netip.Prefix `json:"callers,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

@@ -20,6 +20,8 @@ type Neighbourhood struct {
 	Metrics map[int]int
 	// Uplinks are the default routes' next hops, whatever their addresses.
 	Uplinks []Uplink
+	// Routes are the others that lead to a router.
+	Routes []Route
 	// Bridges are those with no wire among their ports, so that only this machine's containers and virtual machines are on them.
 	Bridges  []int
 	Forwards bool

@@ -53,6 +53,9 @@ type Plan struct {
 	Outward []Uplink
 	// Peopled are the addresses that they concern. A caller from the rest of Ranges is no member, and may be behind a local router.
 	Peopled []netip.Prefix
+	// Callers are the addresses beyond this machine's links from which a gateway may bring a call to one of Entrances.
+	Callers   []netip.Prefix
+	Entrances []Entrance
 	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
 	// and what comes by a container's own veth, unless that is one of Uplinks.
 	Forwards        bool
@@ -111,7 +114,9 @@ type Situation struct {
 	// Familiar are the networks that have no proof now, but the same router as one of the Places.
 	Familiar []Network
 	// Pending are the networks whose proofs may yet be on the way.
-	Pending  []Network
+	Pending []Network
+	// MACs are those of the routers and gateways, on the links with a routed subnet's numbers.
+	MACs     map[Uplink]string
 	SignIn   []Opening
 	Settings hostconf.Settings
 	// TrustsNamedLinks is true on a system where a proof ends with the daemon. The owner's word for a subnet's link stands in for a proof there.
@@ -163,6 +168,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Onward = n.onward(p.Proved)
 	p.answerByGateways(n, s.Proofs, f.given())
+	p.findEntrances(f, n, s)
 	p.search(n.Search)
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)

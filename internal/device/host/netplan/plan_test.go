@@ -235,6 +235,23 @@ func TestOnlyAGatewayMayBeTheRouterForAnswersToTheMesh(t *testing.T) {
 	}
 }
 
+func TestOnlyARoutersOwnMACKeepsAnAnswerFromTheGateway(t *testing.T) {
+	f, n, other := plantest.Fence(2, 4), plantest.LAN("192.168.1.5/24", "192.168.1.1"), netip.MustParsePrefix("192.168.9.0/24")
+	f.Subnets = append(f.Subnets, netplan.Subnet{Hosts: other})
+	lan := n.Networks[0]
+	router, gateway := netplan.Uplink{Link: lan.Link, Router: n.Routers[0]}, netplan.Uplink{Link: lan.Link, Router: lan.Own.Next()}
+	proofs := []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own, Via: gateway.Router}}
+	for mac, want := range map[string][]string{"router's": {"router's"}, "gateway's": nil, "": nil} {
+		p := netplan.New(f, n, netplan.Situation{Learned: netplan.Learned{Proofs: proofs}, MACs: map[netplan.Uplink]string{router: mac, gateway: "gateway's"}})
+		if !slices.Equal(p.Entrances[0].RouterMACs, want) {
+			t.Errorf("with the MAC %q for the router, it trusts %q", mac, p.Entrances[0].RouterMACs)
+		}
+		if callers := netplan.SetOf(p.Callers); !callers.ContainsPrefix(other) || callers.OverlapsPrefix(lan.Prefix) {
+			t.Errorf("its callers are %v", p.Callers)
+		}
+	}
+}
+
 func TestOnlyMembersAnswersAreLedPastAWideRoute(t *testing.T) {
 	n := plantest.LAN("192.168.1.5/24", "192.168.1.1")
 	lan := n.Networks[0]

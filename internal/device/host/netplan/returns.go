@@ -8,9 +8,10 @@ import (
 )
 
 // A member can be called through its gateway at its LAN address. Its default route would take the answers to the internet.
+// So an answer leaves by the neighbour that its call came from, and a call that cannot be answered so is refused.
 
-// maxReturns bounds the routing tables, of which each Return takes one.
-const maxReturns = 8
+// MaxReturns bounds the routing tables and the marks, of which each Return has its own.
+const MaxReturns = 8
 
 // A Return sends what this machine has for some mesh addresses, from its address in a proof, to that proof's gateway.
 type Return struct {
@@ -32,7 +33,7 @@ func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof, given *netipx.I
 	}
 	for _, proof := range proofs {
 		taken := slices.ContainsFunc(p.Returns, func(r Return) bool { return r.Own == proof.Own })
-		if proof.Hosts.Contains(proof.Own) && !taken && len(p.Returns) < maxReturns {
+		if proof.Hosts.Contains(proof.Own) && !taken && len(p.Returns) < MaxReturns {
 			p.Returns = append(p.Returns, Return{proof, p.unrouted(n)})
 		}
 	}

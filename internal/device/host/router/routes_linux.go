@@ -27,6 +27,8 @@ const (
 	provedTable = 1130116
 	// returnTable and those after it each hold one of the plan's Returns.
 	returnTable = 1130120
+	// gatewayTable and those after it each lead everything to the gateway of one, for the answers that the filter has marked.
+	gatewayTable = returnTable + netplan.MaxReturns
 
 	tunnelMetric, backstopMetric = 1, 2
 	// widestMTU is the most that the kernel allows a route.
@@ -64,11 +66,15 @@ func wantedRoutes(plan netplan.Plan, tunnel int) (wanted []netlink.Route) {
 		want(local.Prefix, provedTable, rank+1, local.Link.Index, local.Own)
 	}
 	for i, way := range plan.Returns {
-		for _, prefix := range way.To {
-			want(prefix, returnTable+i, tunnelMetric, way.Link.Index, netip.Addr{})
+		byGateway := func(prefix netip.Prefix, table int) {
+			want(prefix, table, tunnelMetric, way.Link.Index, netip.Addr{})
 			added := &wanted[len(wanted)-1]
 			added.Gw, added.Flags = way.Via.AsSlice(), unix.RTNH_F_ONLINK
 		}
+		for _, prefix := range way.To {
+			byGateway(prefix, returnTable+i)
+		}
+		byGateway(netplan.Everywhere, gatewayTable+i)
 	}
 	source := plan.Address
 	if plan.Off {

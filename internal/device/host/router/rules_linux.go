@@ -30,6 +30,7 @@ const usualPriority = 30
 //	from ADDRESS lookup fence, and then inside
 //	what the filter or the transport has marked, and DNS to the resolvers that are local: goto last
 //	what the filter has marked for the tunnel: lookup fence
+//	what it has marked for a gateway: lookup gateway
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
 //	middle: lookup fence suppress_prefixlength 32
@@ -72,6 +73,11 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	l.add(func(r *netlink.Rule) {
 		r.Mark, r.Mask, r.Table, r.SuppressPrefixlen = linuxfw.TunnelMark, new(uint32(linuxfw.MarkMask)), fenceTable, 1
 	})
+	for i := range plan.Returns {
+		l.add(func(r *netlink.Rule) {
+			r.Mark, r.Mask, r.Table = linuxfw.GatewayMark(i), new(uint32(linuxfw.MarkMask)), gatewayTable+i
+		})
+	}
 	l.open(plan.NameServers, all)
 	for _, own := range plan.OwnHosts() {
 		l.skipToMiddle(func(r *netlink.Rule) { r.Src = netipx.PrefixIPNet(own) })

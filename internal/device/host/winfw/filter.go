@@ -52,6 +52,7 @@ type Weight uint8
 const (
 	fence Weight = iota + 1
 	neighbour
+	// ownHosts also refuses a call whose answer would go to the router.
 	ownHosts
 	opening
 	daemonPort

@@ -28,6 +28,7 @@ func Filters(plan netplan.Plan, m Machine) []Filter {
 	r := &ruleset{Plan: plan, Machine: m}
 	r.guardFlows()
 	r.open()
+	r.refuseUnanswerable()
 	r.guardAddress()
 	r.guardForwarding()
 	r.serve()
@@ -102,6 +103,13 @@ func (r *ruleset) open() {
 		link := Match{LUID: r.on(local.Link.Index)}
 		r.addFor(one(local.Prefix), Dynamic, opening, link, Connect)
 		r.add(Dynamic, neighbour, link, Accept)
+	}
+}
+
+// refuseUnanswerable keeps out each call that a gateway may have brought, unless a route of the owner's leads back. No filter can see which neighbour it came from.
+func (r *ruleset) refuseUnanswerable() {
+	for _, e := range r.Entrances {
+		r.addFor(e.Unrouted, Persistent, ownHosts, Match{Local: one(netplan.Single(e.Own)), LUID: r.on(e.Link.Index)}, Accept)
 	}
 }
 

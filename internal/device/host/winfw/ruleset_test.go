@@ -26,10 +26,24 @@ func plans() map[string]netplan.Plan {
 		return netplan.New(f, n, s)
 	}
 	var plain netplan.Situation
+	proved := func(via netip.Addr) netplan.Situation {
+		proofs := []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own, Via: via}}
+		return netplan.Situation{Learned: netplan.Learned{Proofs: proofs, Callers: one(netip.MustParsePrefix("192.168.9.0/24"))}}
+	}
+	clash.Uplinks = []netplan.Uplink{{Link: lan.Link, Router: router}}
+	routed := func(hosts string, by netip.Addr) netplan.Plan {
+		n := clash
+		n.Routes = []netplan.Route{{Prefix: netip.MustParsePrefix(hosts), Uplink: netplan.Uplink{Link: lan.Link, Router: by}}}
+		return plan(f, n, proved(router.Next()))
+	}
 	return map[string]netplan.Plan{
 		"home":      plan(f, home, plain),
 		"café":      plan(f, clash, plain),
-		"clinic":    plan(f, clash, netplan.Situation{Learned: netplan.Learned{Proofs: []netplan.Proof{{Hosts: lan.Prefix, Link: lan.Link, Own: lan.Own}}}}),
+		"clinic":    plan(f, clash, proved(router)),
+		"beside":    plan(f, clash, proved(router.Next())),
+		"routed":    routed("100.96.0.0/12", router.Next()),
+		"wide":      routed("100.0.0.0/8", router),
+		"annex":     routed("192.168.9.0/24", router),
 		"familiar":  plan(f, clash, netplan.Situation{Familiar: []netplan.Network{lan}}),
 		"sign-in":   plan(f, clash, netplan.Situation{SignIn: []netplan.Opening{{Host: router, Proto: policy.TCP, Port: 80}}}),
 		"local dns": plan(f, clash, netplan.Situation{Settings: hostconf.Settings{DNS: one(netplan.Single(router))}}),
@@ -105,6 +119,15 @@ var promises = []struct {
 	{"clinic", "a member's call through the gateway", called(eth0, "100.96.0.4:5000", "192.168.1.5:104"), withDaemon},
 	{"clinic", "the LAN's call to the mesh address", called(eth0, "192.168.1.9:5000", "100.96.0.3:104").weakHost(), never},
 	{"clinic", "a guest, to the proved LAN", routes(wifi, eth0, "172.20.0.2", "192.168.1.9"), withDaemon},
+	{"beside", "a member's call, whose answer the router would get", called(eth0, "100.96.0.4:5000", "192.168.1.5:104"), never},
+	{"beside", "such a call from a subnet outside the fence", called(eth0, "192.168.9.9:5000", "192.168.1.5:104"), never},
+	{"beside", "the LAN's call", called(eth0, "192.168.1.9:5000", "192.168.1.5:104"), always},
+	{"beside", "the internet's call", called(eth0, "192.0.2.1:5000", "192.168.1.5:104"), always},
+	{"beside", "a call to the daemon", called(eth0, "192.168.9.9:41820", "192.168.1.5:41820").udp().byDaemon(), withDaemon},
+	{"routed", "a member's call, with a route back by the gateway", called(eth0, "100.96.0.4:5000", "192.168.1.5:104"), withDaemon},
+	{"routed", "a call that this route does not lead back to", called(eth0, "192.168.9.9:5000", "192.168.1.5:104"), never},
+	{"wide", "a member's call, with a route back by the router", called(eth0, "100.96.0.4:5000", "192.168.1.5:104"), never},
+	{"annex", "a call from a subnet that the owner has put behind the router", called(eth0, "192.168.9.9:5000", "192.168.1.5:104"), always},
 	{"familiar", "DNS", dials(eth0, "192.168.1.5:5000", "192.168.1.1:53").udp(), withDaemon},
 	{"familiar", "DNS on another link", dials(wifi, "192.168.1.6:5000", "192.168.1.1:53").udp(), never},
 	{"sign-in", "the page", dials(eth0, "192.168.1.5:5000", "192.168.1.1:80"), withDaemon},

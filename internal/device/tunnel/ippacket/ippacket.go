@@ -46,19 +46,19 @@ func NewReply(request header.IPv4, size int) (buf, body []byte, sum uint16) {
 	return buf, body, header.PseudoHeaderChecksum(request.TransportProtocol(), src, dst, uint16(size))
 }
 
-// Fragments cuts a whole packet to an MTU, and leaves out its options.
+// Fragments cuts a packet or a fragment to an MTU, and leaves out its options.
 func Fragments(whole header.IPv4, mtu int) (fragments []header.IPv4) {
 	payload, room := whole.Payload(), (mtu-header.IPv4MinimumSize)&^7
 	for offset := 0; offset < len(payload); offset += room {
 		buf, body := New(whole.SourceAddress(), whole.DestinationAddress(), whole.Protocol(), min(room, len(payload)-offset))
 		copy(body, payload[offset:])
 		var flags uint8
-		if offset+room < len(payload) {
+		if offset+room < len(payload) || whole.More() {
 			flags = header.IPv4FlagMoreFragments
 		}
 		h := header.IPv4(buf[Headroom:])
 		h.SetID(whole.ID())
-		h.SetFlagsFragmentOffset(flags, uint16(offset))
+		h.SetFlagsFragmentOffset(flags, whole.FragmentOffset()+uint16(offset))
 		h.SetChecksum(0)
 		h.SetChecksum(^h.CalculateChecksum())
 		fragments = append(fragments, h)

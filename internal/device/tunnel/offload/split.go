@@ -1,6 +1,10 @@
 package offload
 
-import "gvisor.dev/gvisor/pkg/tcpip/header"
+import (
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"qmesh/internal/device/tunnel/ippacket"
+)
 
 // A Splitter yields the packets in one frame. The zero value has none.
 type Splitter struct {
@@ -9,6 +13,8 @@ type Splitter struct {
 	headers, size int
 	rest          []byte
 	count         uint16
+	// fragments are the rest of a packet that did not fit.
+	fragments []header.IPv4
 }
 
 // Reset starts on a frame, which it may change. One that makes no sense has no packets.
@@ -45,7 +51,7 @@ func (s *Splitter) More() bool { return len(s.rest) > 0 }
 // Next writes the next packet to buf, and returns its length. A lone IPv4 packet that does not fit comes in
 // fragments. Any other is dropped, and the length is 0.
 func (s *Splitter) Next(buf []byte) int {
-	if s.headers == 0 && len(s.packet) > len(buf) && len(buf) >= leastFragment && s.packet[0] == plainIPv4 {
+	if s.headers == 0 && len(s.packet) > len(buf) && mayCut(s.packet, len(buf)) {
 		return s.nextFragment(buf)
 	}
 	payload, before := s.rest[:min(s.size, len(s.rest))], len(s.packet)-s.headers-len(s.rest)
@@ -70,23 +76,20 @@ func (s *Splitter) Next(buf []byte) int {
 	return len(packet)
 }
 
-const leastFragment, plainIPv4 = ipSize + 8, 0x45
+func mayCut(packet header.IPv4, mtu int) bool {
+	return mtu >= header.IPv4MinimumMTU && packet.IsValid(len(packet)) && packet.PayloadLength() > 0
+}
 
 // nextFragment ignores "don't fragment", because the kernel has already refused what is too big for its sender's path.
 func (s *Splitter) nextFragment(buf []byte) int {
-	whole := header.IPv4(s.packet)
-	before := max(len(s.packet)-len(s.rest), ipSize)
-	payload := s.packet[before:min(before+(len(buf)-ipSize)&^7, len(s.packet))]
-	s.rest = s.packet[before+len(payload):]
-	fragment, flags := header.IPv4(append(append(buf[:0], whole[:ipSize]...), payload...)), uint8(0)
-	if s.More() || whole.More() {
-		flags = header.IPv4FlagMoreFragments
+	if s.fragments == nil {
+		s.fragments = ippacket.Fragments(s.packet, len(buf))
 	}
-	fragment.SetFlagsFragmentOffset(flags, whole.FragmentOffset()+uint16(before-ipSize))
-	fragment.SetTotalLength(uint16(len(fragment)))
-	fragment.SetChecksum(0)
-	fragment.SetChecksum(^fragment.CalculateChecksum())
-	return len(fragment)
+	n := copy(buf, s.fragments[0])
+	if s.fragments = s.fragments[1:]; len(s.fragments) == 0 {
+		s.rest = nil
+	}
+	return n
 }
 
 // Describe writes the header of a frame for a stack that is not the kernel's. With partial, the packet is TCP whose
