@@ -27,7 +27,7 @@ Three seeds of the rural scenario then passed, and the longest that any write wa
 A gateway in userspace mode carried 5 Mbit/s over a link of 25 Mbit/s and 600 ms. Its buffers were 512 KiB, and gVisor offers half of one as its window.
 
 Large fixed buffers were not tried. By gVisor's code, Reno would double its window until the queue overflowed, its scoreboard holds only 100 ranges, and after two losses it would regain one packet in each round trip, of 1,500.
-So the send buffer is the window: it grows by half in each round trip while nothing queues, and is then 1.2 times what a round trip carries. The receive buffer uses gVisor's own tuning. Paths under 30 ms keep the small buffers.
+So the send buffer is the window: it grows by half in each round trip while nothing queues, and is then 1.2 times what a round trip carries. Paths under 30 ms keep the small send buffers. The receive buffer [grows with what is read](#a-budget-for-buffers).
 
 | Mbit/s over 20 s, after 10 s, one run each | on TUN | userspace |
 |---|---|---|
@@ -35,6 +35,21 @@ So the send buffer is the window: it grows by half in each round trip while noth
 | the gateway receives | 16.6 | 16.2 |
 
 The kernel used BBR with its default buffers. Random loss on such a link still slows Reno far more than BBR.
+
+## A budget for buffers
+
+[One member's stalled uploads could take gigabytes](bugs/stalled-uploads-grow-a-userspace-daemon.md). Two earlier attempts cut windows by the count of connections, or after promising them. The rule now is that no window is promised unless a budget holds it.
+
+Each buffer starts at 32 KiB. The rest is lent from 128 MiB for each peer's address and 256 MiB in all, with one such budget for each direction.
+A receive buffer grows to 16 times what the program reads in a round trip, up to 512 KiB, and beyond that to 6 times. It is repaid only when the connection closes. A send buffer promises nothing, so one that has emptied is taken back when the budget is short.
+
+What went wrong on the way:
+
+- gVisor's adapter tunes the receive buffer on every read, on any path, which took it past the budget. It tunes the send buffer too, and reset ours to its maximum, which cut a near upload from 190 to 20 Mbit/s. Both tunings are now off.
+- That second tuning had been undoing the sharing of one send buffer among writers. Without it an upload at 10 ms was 15% slower, so a writer's share is now at least twice its congestion window.
+- With 64 MiB, of which a connection could take a quarter of what was left, about 135 connections that had each carried 32 KiB and fallen idle would have spent the budget. A pool of database connections does that. So the first 512 KiB now take at most a 64th of what is left.
+
+A connection is not refused once the budget is spent, since a port already limits their number. It keeps a window of 16 KiB, which is about 1.3 Mbit/s at 100 ms. That is the cost, and it falls on the peer that spent the budget, unless two have spent theirs.
 
 ## Memory for a UDP flow
 

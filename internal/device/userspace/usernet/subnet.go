@@ -28,7 +28,7 @@ func (s *Stack) newSubnetLayer() *layer {
 	must(l.SetPromiscuousMode(nic, true))
 	must(l.SetSpoofing(nic, true))
 	dialling := &dials{byCaller: map[tcpip.Address]int{}}
-	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r, dialling) }).HandlePacket)
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, leastBuffer, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r, dialling) }).HandlePacket)
 	opening := make(chan struct{}, maxOpening)
 	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
 		select {

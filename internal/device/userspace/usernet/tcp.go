@@ -45,8 +45,7 @@ type conn struct {
 	usual   *atomic.Int64
 	evicted context.Context
 	id      flowID
-	// far is set if its handshake crossed a long path.
-	far bool
+	buffers *buffers
 }
 
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
@@ -60,7 +59,7 @@ func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	id := flowID{target(ends), netip.AddrPortFrom(netip.AddrFrom4(ends.RemoteAddress.As4()), ends.RemotePort)}
 	usual := new(atomic.Int64)
 	usual.Store(smoothing * tcpBuffer / maxWaitingWrites)
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), usual, l.open.add(endpoint), id, info.RTT >= longPath}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), usual, l.open.add(endpoint), id, l.link.stack.budgets.open(endpoint, id.remote.Addr(), info.RTT)}
 }
 
 // Evicted ends with Stack.Evict, so that whoever copies from c can stop even while blocked on its other side.
@@ -71,14 +70,15 @@ func (c conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.id.remote
 
 func (c conn) Close() error {
 	c.layer.open.remove(c.endpoint)
+	c.buffers.close()
 	return c.TCPConn.Close()
 }
 
 // Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
 func (c conn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)
-	if c.far && n > 0 {
-		c.endpoint.ModerateRecvBuf(n)
+	if n > 0 && !c.layer.link.stack.cfg.Terse {
+		c.buffers.haveRead(n)
 	}
 	cutShort := errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError
 	if cutShort || c.evicted.Err() != nil {
@@ -108,21 +108,28 @@ func (c *writerCount) count(seen *int64) int64 {
 }
 
 // Write shares one buffer's worth of memory among the connections that write in
-// bulk, unless a long path needs more. It looks for room every so often, because gVisor wakes a writer only when
+// bulk, unless a congestion window or a long path needs more. It looks for room every so often, because gVisor wakes a writer only when
 // half the buffer is free, which on a slow link looks like a stall.
 func (c conn) Write(b []byte) (int, error) {
+	c.buffers.writeMu.Lock()
+	defer c.buffers.writeMu.Unlock()
 	pause := nudgeEvery
 	usual := c.usual.Add(int64(len(b))-c.usual.Load()/smoothing) / smoothing
 	switch {
 	case c.layer.link.stack.cfg.Terse:
 	case usual*maxWaitingWrites < leastShare:
-		c.endpoint.SocketOptions().SetSendBufferSize(max(usual*maxWaitingWrites, tcp.MinBufferSize), false)
+		c.buffers.sendWith(max(usual*maxWaitingWrites, tcp.MinBufferSize))
 	case len(b) >= bulkWrite || c.endpoint.SocketOptions().GetSendBufferSize() < leastShare:
 		size := max(tcpBuffer/c.layer.writers.count(c.wrote), leastShare)
+		if size < tcpBuffer {
+			var info tcpip.TCPInfoOption
+			_ = c.endpoint.GetSockOpt(&info) // TCP always has it
+			size = max(size, min(2*int64(info.SndCwnd)*int64(c.layer.link.stack.cfg.MTU), tcpBuffer))
+		}
 		if p := c.layer.link.stack.repeater.pipeOf(c.id); 2*p.window > size {
 			size, pause = max(size, p.window), p.rtt/32
 		}
-		c.endpoint.SocketOptions().SetSendBufferSize(size, false)
+		c.buffers.sendWith(size)
 	}
 	var done atomic.Bool
 	var nudge func()

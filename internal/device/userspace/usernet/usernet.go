@@ -56,6 +56,7 @@ type Stack struct {
 	closed   chan struct{}
 	outbox   outbox
 	repeater repeater
+	budgets  budgets
 	// Read owns this.
 	reader reader
 
@@ -99,7 +100,7 @@ func (s *Stack) newLayer() *layer {
 		Clock:              s.cfg.clock,
 	})}
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))
-	send, receive, mostReceived := tcpBuffer, tcpBuffer, 2*maxWindow
+	send, receive, mostReceived := leastBuffer, leastBuffer, 2*maxWindow
 	if s.cfg.Terse {
 		send, receive, mostReceived = tcp.MinBufferSize, terseBuffer, terseBuffer
 	}
