@@ -61,4 +61,3 @@ func ipv4At(addrs []route.Addr, at int) netip.Addr {
 	}
 	return netip.Addr{}
 }
-
