@@ -7,3 +7,4 @@
 - **Cost.** One dark clinic keeps such computers off the list. A warning names them.
 - **Not covered.** From format 4 on, a computer that no answering gateway has ever seen is still listed, or else one dark clinic would hide every unused spare. If it runs the fourth release it has been shut out since the switch, but may have been used before.
 - **Test.** `TestADeviceThatNeverChecksInIsUnknownWhileAVoucherIsSilent` in `internal/device/sightings`.
+- **Since then.** That release no longer runs beside this one, so the fix and its test are gone.

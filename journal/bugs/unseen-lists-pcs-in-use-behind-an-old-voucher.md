@@ -6,3 +6,4 @@
 - **Fix.** The asker makes it too, for another network's devices.
 - **Cost.** None.
 - **Test.** `TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen` in `internal/device/sightings`.
+- **Since then.** That release no longer runs beside this one, so the fix and its test are gone.

@@ -21,7 +21,7 @@ const (
 	linksStart = 3 * turn
 )
 
-// abridgedItem, in a summary, asks for orders without their long lists. Release 724c1cf4 takes it for something that it lacks.
+// abridgedItem, in a summary, asks for orders without their long lists.
 var abridgedItem = itemOf('n', wire.Hash{}, wire.Hash{})
 
 // bulkItem, in a summary, says that its sender has lately held a long list.

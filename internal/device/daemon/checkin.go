@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/network/packet"
 )
 
-// A check-in is its first byte and the sender's release. Its acknowledgement is one byte. The fourth release ignores both.
+// A check-in is its first byte and the sender's release. Its acknowledgement is one byte.
 const checkInByte, checkedInByte = 65, 66
 
 // A daemon checks in with its gateway once a day, and soon after it starts or leaves a LAN. While that goes unanswered it tries ever less often, down to retryCheckIn.

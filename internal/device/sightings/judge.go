@@ -74,27 +74,10 @@ func (d Duties) Judge(books map[wire.Key][]Row, date time.Time) map[wire.Key]Ver
 			witnesses[row.ID] = append(witnesses[row.ID], witness{gateway, row})
 		}
 	}
-	silent := slices.ContainsFunc(d.Keepers(), func(key wire.Key) bool {
-		_, answered := books[key]
-		return !answered && d.v.Roster.Authority().IsVoucher(key)
-	})
 	for m := range d.v.Roster.Scan() {
-		v := d.judge(m, witnesses[IDOf(m)], date)
-		if silent && d.mayRoamUntold(m, v) {
-			v.Known = false
-		}
-		verdicts[m.Key] = v
+		verdicts[m.Key] = d.judge(m, witnesses[IDOf(m)], date)
 	}
 	return verdicts
-}
-
-// mayRoamUntold reports whether a member may run the fourth release, which never checks in, so that away from its site only
-// its hubs see it. Any voucher may be one. That release cannot run in format 4, but may have until the switch.
-func (d Duties) mayRoamUntold(m *roster.Member, v Verdict) bool {
-	if m.Phone() || v.Release != "" {
-		return false
-	}
-	return d.v.Roster.Format() < 4 || !v.Seen.IsZero()
 }
 
 func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Verdict {
@@ -114,19 +97,11 @@ func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Ver
 	}
 	v.Known = lists.Every(d.Gateways(m), func(key wire.Key) bool {
 		i := slices.IndexFunc(witnesses, func(w witness) bool { return w.gateway == key })
-		gateway, member := d.v.Member(key)
-		if i < 0 || !member {
+		if _, member := d.v.Member(key); i < 0 || !member {
 			return false
 		}
 		v.watchedFor(time.Duration(witnesses[i].Silence) * time.Second)
-		if m.Phone() || gateway.Networks[0] == m.Networks[0] {
-			return true
-		}
-		// Another site's voucher may hear only check-ins, and the fourth release sends none.
-		if !v.Seen.IsZero() { // a voucher of the fifth release has not allowed for the day between two
-			v.watchedFor(max(0, date.Sub(v.Seen)-CheckInEvery))
-		}
-		return v.Release != ""
+		return true
 	})
 	return v
 }

@@ -25,7 +25,7 @@ func watch(b *Book, length time.Duration) {
 func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: append(chaintest.Clinics(3, 4),
 		chaintest.Device{Name: "phone", Networks: []string{"clinic-1"}, Via: "clinic-2-device-1"},
-		chaintest.Device{Name: "old-vendor", Networks: []string{"vendors"}})})
+		chaintest.Device{Name: "vendor", Networks: []string{"vendors"}})})
 	duties := func() Duties { return DutiesIn(&view.View{Roster: org.Head.Roster}) }
 	member := func(name string) *roster.Member { m, _ := org.Head.Roster.ByName(name); return m }
 	home, hub := org.Key("clinic-1-gateway"), org.Key("clinic-2-gateway")
@@ -69,7 +69,7 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 	}
 	check(map[string]time.Duration{
 		"clinic-1-device-1": 70 * day, "clinic-1-device-2": 2 * day, "clinic-1-device-3": 70 * day, "spare": 5 * day,
-		"clinic-2-device-2": 5 * day, "clinic-3-device-1": 70 * day, "phone": 70 * day, "old-vendor": 0,
+		"clinic-2-device-2": 5 * day, "clinic-3-device-1": 70 * day, "phone": 70 * day, "vendor": 4 * day,
 	})
 	delete(rows, org.Key("clinic-3-gateway"))
 	delete(rows, org.Key("clinic-2-device-1"))
@@ -154,9 +154,6 @@ func TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen(t *testing.T) {
 	watch(b, day/2)
 	check("far", day/2, 0) // its next check-in is not due
 	check(roamer.Name, day/2, 0)
-	if v := duties.Judge(map[wire.Key][]Row{gateway: b.after(0)}, start.Add(day/2))[org.Key("far")]; v.Unseen != 0 {
-		t.Errorf("by the rows of the fifth release: %+v", v)
-	}
 	watch(b, 3*day)
 	check("far", 3*day, 2*day)
 	b.CutOff()
@@ -206,26 +203,6 @@ func BenchmarkSeen(b *testing.B) {
 	for b.Loop() {
 		answer(DutiesIn(v).Keepers()[0])
 		DutiesIn(v).Judge(books, start)
-	}
-}
-
-func TestADeviceThatNeverChecksInIsUnknownWhileAVoucherIsSilent(t *testing.T) {
-	for _, format := range []uint64{3, 4} {
-		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(2, 4)})
-		duties, home, book := DutiesIn(&view.View{Roster: org.Head.Roster}), org.Key("clinic-1-gateway"), Open(nil, 0)
-		book.Follow(duties, home)
-		for name, release := range map[string]string{"clinic-1-device-1": "0.5", "clinic-1-device-2": ""} {
-			m, _ := org.Head.Roster.ByName(name)
-			book.Saw(m, start, release)
-		}
-		watch(book, 2*day)
-		alone := duties.Judge(map[wire.Key][]Row{home: book.told(0)}, start.Add(2*day))
-		both := duties.Judge(map[wire.Key][]Row{home: book.told(0), org.Key("clinic-2-gateway"): nil}, start.Add(2*day))
-		for name, known := range map[string]bool{"clinic-1-device-1": true, "clinic-1-device-2": false, "clinic-1-device-3": format == 4} {
-			if key := org.Key(name); alone[key].Known != known || !both[key].Known {
-				t.Errorf("format %d, %s: %+v with the hub silent, and otherwise %+v", format, name, alone[key], both[key])
-			}
-		}
 	}
 }
 
