@@ -7,3 +7,4 @@
 - **Cost.** The removal takes a second round. If it is ahead in the queue, the admins reject it and propose it again. One that has its quorum before anyone hears of the addition still ends the pair, as its prompt warned.
 - **Test.** `TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby`.
 - **Tried.** Going by the order in `pending` failed for rivals, which land in the order in which they were made. A retester (a model) then showed that an approved removal can pass an addition that is ahead of it. Having the log bring the standby back was ruled out on paper, since that undoes an approved restriction.
+- **Considered for format 6,** on paper. A pair that outlived its last route would only move the race: a pairing that lands before that route's removal would then stand, and one that lands after it would fail.
