@@ -91,6 +91,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [guards-on-windows](guards-on-windows.md) | How are Windows' filters written, replaced and tested with no Windows machine? |
 | [windows-service](windows-service.md) | How does a Windows laptop know how long it was off, and whom does its service trust? |
 | [guarding-only-the-mesh](guarding-only-the-mesh.md) | Which packets do the guards own, and how long does a LAN stay proved? |
+| [answering-by-the-gateway](answering-by-the-gateway.md) | How does a member that is called at its LAN address keep its answers from the router? |
 | [same-numbers](same-numbers.md) | How does one server reach 192.168.1.50 at 140 clinics, and never the wrong one? |
 | [whose-clock](whose-clock.md) | Whose clock ends a locum's access, when any may be wrong and some may lie? |
 | [roaming-phones](roaming-phones.md) | How does one scanned code work on the clinic's Wi-Fi and on mobile data, and resolve names? |
