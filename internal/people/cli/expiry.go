@@ -36,8 +36,14 @@ func readExpiry(text string, now time.Time) (roster.Expiry, error) {
 	return roster.Expiry(max(when.Unix(), 1)), nil
 }
 
+// dateLayouts holds only those that cannot be misread, which 01/03/2027 could.
+var dateLayouts = []string{
+	time.DateOnly, "2006-01-02 15:04", "2006-01-02T15:04", time.DateTime, "2006-01-02T15:04:05", time.RFC3339,
+	"2006/01/02", "2006/01/02 15:04", "2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2, 2006", "January 2, 2006",
+}
+
 func parseWhen(text string, now time.Time) (time.Time, error) {
-	for _, layout := range []string{time.DateOnly, "2006-01-02 15:04", "2006-01-02T15:04", time.DateTime, "2006-01-02T15:04:05", time.RFC3339} {
+	for _, layout := range dateLayouts {
 		if when, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
 			return when, nil
 		}

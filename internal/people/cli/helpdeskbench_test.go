@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -62,7 +64,7 @@ func BenchmarkHelpdesk(b *testing.B) {
 	r.measure(b, "add --replace", func() string { return "add " + request() + " --replace " + member() + sign })
 	r.measure(b, "edit", func() string { return "edit --tag phone " + member() + sign })
 	r.measure(b, "remove --owner", func() string { n++; return fmt.Sprint("remove --owner staff-", n, sign) })
-	b.Run("remove", func(b *testing.B) { r.cutOffs(b, func() string { return "remove " + member() + sign }) })
+	b.Run("remove", func(b *testing.B) { r.timeCutOffs(b, func() { r.run(b, "remove "+member()+sign) }) })
 	rows := []string{"network,tags,request"}
 	r.measure(b, "add --csv of 70 more", func() string {
 		for range 70 {
@@ -74,8 +76,8 @@ func BenchmarkHelpdesk(b *testing.B) {
 	r.measure(b, "delegate digest", func() string { return "delegate digest" })
 }
 
-// cutOffs also reports the time from the start of a command until the daemon has barred the device.
-func (r rig) cutOffs(b *testing.B, line func() string) {
+// timeCutOffs also reports the time from the start of a command until the daemon has barred the device.
+func (r rig) timeCutOffs(b *testing.B, remove func()) {
 	daemon, err := api.Dial(r.state)
 	needed(b, err)
 	defer daemon.Close()
@@ -93,8 +95,42 @@ func (r rig) cutOffs(b *testing.B, line func() string) {
 	var total time.Duration
 	for b.Loop() {
 		began := time.Now()
-		r.run(b, line())
+		remove()
 		total += (<-times).Sub(began)
 	}
 	b.ReportMetric(total.Seconds()*1000/float64(b.N), "ms-to-cut-off")
+}
+
+// BenchmarkHelpdeskBehindAQueue times five agents, from a delegate's command until its removal is in force. The queue keeps that out of the log.
+func BenchmarkHelpdeskBehindAQueue(b *testing.B) {
+	org := chaintest.Paired(140, 70, chaintest.HomeLAN)
+	grant := chaintest.Delegate(roster.MaxUses, time.Now().Add(time.Hour))
+	for i := 10; i < 70; i++ {
+		grant.Edit = append(grant.Edit, roster.MemberEdit{Key: org.Key(fmt.Sprint("clinic-1-device-", i)), Tag: []string{"staff"}})
+	}
+	grant.DropVouchers = lists.Without(org.Head.Roster.Authority().Vouchers, []wire.Key{org.Key(largeGateway)})
+	org.Append(org.Change(grant))
+	for _, length := range []int{0, 1000} {
+		b.Run(fmt.Sprint(length), func(b *testing.B) {
+			r := deskIn(b, org)
+			if length > 0 {
+				needed(b, os.WriteFile(filepath.Join(r.work, "queue"), org.Queue(org.Chores(length)...).Encode(), 0o600))
+				r.run(b, "import queue")
+			}
+			needed(b, adminkey.Write(filepath.Join(r.work, "helpdesk"), "helpdesk", chaintest.Helpdesk))
+			for i := 1; i <= 5; i++ {
+				r.run(b, "pending --key "+chaintest.AdminName(i))
+				agent := r.command(b.Context(), "agent --delegates --yes --key "+chaintest.AdminName(i))
+				needed(b, agent.Start())
+				b.Cleanup(func() { _ = agent.Wait() })
+			}
+			n := 9
+			r.timeCutOffs(b, func() {
+				n++
+				ask := r.command(b.Context(), fmt.Sprint("remove --yes --key helpdesk clinic-1-device-", n))
+				needed(b, ask.Start())
+				b.Cleanup(func() { _ = ask.Wait() })
+			})
+		})
+	}
 }

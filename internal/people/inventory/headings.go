@@ -51,18 +51,15 @@ var kinds = []kind{
 	{replace, []string{"replace", "replaces"}, regexp.MustCompile(`replac`)},
 }
 
-// remark is a note in brackets after a heading, such as the form of a date.
-var remark = regexp.MustCompile(`\S\s*([(\[].*[)\]])\s*$`)
+// remark is a note in brackets that says only how to fill a column in. Any other, such as "(old)", may change what it means.
+var remark = regexp.MustCompile(`(?i)[(\[][^(\[]*(yy|utc|optional|required|if any|yes)[^(\[]*[)\]]`)
 
 func words(heading string) []string {
 	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
 func columnOf(heading string) column {
-	if found := remark.FindStringSubmatchIndex(heading); found != nil {
-		heading = heading[:found[2]]
-	}
-	letters := strings.Join(words(heading), "")
+	letters := strings.Join(words(remark.ReplaceAllString(heading, "")), "")
 	for _, k := range kinds {
 		if slices.Contains(k.usual, letters) {
 			return k.column

@@ -123,7 +123,7 @@ func TestAHeadingIsReadRefusedOrClearlyAnother(t *testing.T) {
 	}
 	for heading, meant := range map[string]column{
 		"Valid until": expires, "End date": expires, "Contract end": expires, "Exipres": expires, "Warranty expiry": expires, "Last day": expires,
-		"Owner email": owner, "Nettwork": networks, "Home network": networks, "Replacement for": replace, "Vouchers": voucher,
+		"Owner email": owner, "Network (old)": networks, "Nettwork": networks, "Home network": networks, "Replacement for": replace, "Vouchers": voucher,
 	} {
 		if _, err := Parse("request," + heading + "\nr,x\n"); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), heading) {
 			t.Errorf("%q gives %v", heading, err)
