@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -11,19 +10,25 @@ import (
 
 // Changes are compared only if they are about the same thing, so that a long queue does not cost its square.
 
+// A subject is a kind of thing, and the keys, names or subnets that single one out.
+type subject struct {
+	kind string
+	of   [2]any
+}
+
 // A contest says which of some changes claim each subject, by their places.
 type contest struct {
-	claims            []map[string]bool
-	claimants, takers map[string][]int
+	claims            []map[subject]bool
+	claimants, takers map[subject][]int
 }
 
 func (r *Roster) newContest(changes []Change) contest {
-	c := contest{make([]map[string]bool, len(changes)), map[string][]int{}, map[string][]int{}}
+	c := contest{make([]map[subject]bool, len(changes)), map[subject][]int{}, map[subject][]int{}}
 	for i := range changes {
 		c.claims[i] = r.claims(new(r.withRevision(changes[i])))
-		for subject, takes := range c.claims[i] {
-			if c.claimants[subject] = append(c.claimants[subject], i); takes {
-				c.takers[subject] = append(c.takers[subject], i)
+		for s, takes := range c.claims[i] {
+			if c.claimants[s] = append(c.claimants[s], i); takes {
+				c.takers[s] = append(c.takers[s], i)
 			}
 		}
 	}
@@ -33,10 +38,10 @@ func (r *Roster) newContest(changes []Change) contest {
 // rivalsOf returns, in order, the other changes with which one may conflict.
 func (c contest) rivalsOf(i int) []int {
 	rivals := map[int]bool{}
-	for subject, takes := range c.claims[i] {
-		others := c.takers[subject]
+	for s, takes := range c.claims[i] {
+		others := c.takers[s]
 		if takes {
-			others = c.claimants[subject]
+			others = c.claimants[s]
 		}
 		for _, j := range others {
 			rivals[j] = true
@@ -71,8 +76,8 @@ func (r *Roster) Groups(changes []Change) (groups [][]int) {
 // Related reports whether two changes have a subject in common, over which they might conflict.
 func (r *Roster) Related(a, b *Change) bool {
 	theirs := r.claims(b)
-	for subject := range r.claims(a) {
-		if _, ok := theirs[subject]; ok {
+	for s := range r.claims(a) {
+		if _, ok := theirs[s]; ok {
 			return true
 		}
 	}
@@ -101,15 +106,16 @@ const maxSubnetClaims = 512
 
 // claims returns what a change depends on, and with true what it takes away or takes for itself.
 // Two changes can conflict only over a subject that both have and one takes.
-func (r *Roster) claims(c *Change) map[string]bool {
-	all := map[string]bool{}
-	claim := func(takes bool, kind string, subject ...any) {
-		key := kind + fmt.Sprintf("%v", subject)
+func (r *Roster) claims(c *Change) map[subject]bool {
+	all := map[subject]bool{}
+	claim := func(takes bool, kind string, of ...any) {
+		key := subject{kind: kind}
+		copy(key.of[:], of)
 		all[key] = all[key] || takes
 	}
-	only := func(has, takes bool, kind string, subject ...any) {
+	only := func(has, takes bool, kind string, of ...any) {
 		if has {
-			claim(takes, kind, subject...)
+			claim(takes, kind, of...)
 		}
 	}
 	// Two subnets overlap if one holds the other. Only gateways that share a network compete for them.

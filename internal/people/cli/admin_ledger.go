@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -35,13 +36,32 @@ func (s *sitting) load(ctx context.Context) error {
 			return err
 		}
 	}
-	b, err := snapshot(ctx, s.svc)
-	if err == nil {
-		s.ledger, s.key.Verified, err = signer.Verify(b, s.key.Verified)
+	data, err := s.svc.Export(ctx, api.Signing)
+	if err == nil && !bytes.Equal(data, s.verified.snapshot) {
+		err = s.verify(data)
 	}
 	if err == nil {
-		s.accepted = b.Accepted()
+		s.ledger, s.accepted = s.verified.ledger, s.verified.accepted
 	}
 	s.loaded = time.Now()
+	return err
+}
+
+// A verifiedSnapshot saves reading a long queue again, as an agent would at each step of a request.
+type verifiedSnapshot struct {
+	snapshot []byte
+	ledger   *chain.Ledger
+	accepted chain.Bundle
+}
+
+func (s *sitting) verify(snapshot []byte) error {
+	b, err := chain.DecodeSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	l, batches, err := signer.Verify(b, s.key.Verified)
+	if s.key.Verified = batches; err == nil {
+		s.verified = verifiedSnapshot{snapshot, l, b.Accepted()}
+	}
 	return err
 }

@@ -27,6 +27,16 @@ anything that would keep your key from voting.`,
 		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
 		Args:    operands("[ID...]"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
+			open, changes, err := findReports(ctx, svc, ids)
+			if len(ids) == 0 {
+				open, err = openReports(ctx, svc)
+			}
+			if err != nil {
+				return err
+			}
+			if !a.json { // before the queue is even read
+				a.printReports(open)
+			}
 			sit, l, err := a.survey(ctx, svc, keyFile)
 			if err != nil {
 				return err
@@ -39,14 +49,10 @@ anything that would keep your key from voting.`,
 				sit.Notes = append(sit.Notes, "WARNING: "+signer.OutdatedWarning(device)+".")
 			}
 			waiting := sit.Waiting
-			open, changes, err := findReports(ctx, svc, ids)
-			if len(ids) == 0 {
-				open, err = openReports(ctx, svc)
-			} else if err == nil {
-				sit.Waiting, err = findItems(waiting, changes)
-			}
-			if err != nil {
-				return err
+			if len(ids) > 0 {
+				if sit.Waiting, err = findItems(waiting, changes); err != nil {
+					return err
+				}
 			}
 			sit = removalsFirst(sit)
 			explain := func(items []signer.Item) { explainItems(l, waiting, items, len(ids) > 0) }
@@ -59,7 +65,6 @@ anything that would keep your key from voting.`,
 				Unsaved []string     `json:"unsaved,omitempty"`
 			}{sit, orEmpty(open), here.Unsaved}
 			return report(a, all, func() {
-				a.printReports(open)
 				if len(here.Unsaved) == 0 || len(sit.Notes)+len(sit.Waiting) > 0 {
 					a.printSituation(sit, explain, len(ids) > 0)
 				}

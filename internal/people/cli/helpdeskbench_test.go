@@ -101,15 +101,16 @@ func (r rig) timeCutOffs(b *testing.B, remove func()) {
 	b.ReportMetric(total.Seconds()*1000/float64(b.N), "ms-to-cut-off")
 }
 
-// BenchmarkHelpdeskBehindAQueue times five agents, from a delegate's command until its removal is in force. The queue keeps that out of the log.
+// BenchmarkHelpdeskBehindAQueue times five agents, from a delegate's command until its removal is in force.
+// The device is a voucher that nobody has proven, so each figure includes the agents' wait of settleFor.
 func BenchmarkHelpdeskBehindAQueue(b *testing.B) {
 	org := chaintest.Paired(140, 70, chaintest.HomeLAN)
 	grant := chaintest.Delegate(roster.MaxUses, time.Now().Add(time.Hour))
 	for i := 10; i < 70; i++ {
 		grant.Edit = append(grant.Edit, roster.MemberEdit{Key: org.Key(fmt.Sprint("clinic-1-device-", i)), Tag: []string{"staff"}})
 	}
-	grant.DropVouchers = lists.Without(org.Head.Roster.Authority().Vouchers, []wire.Key{org.Key(largeGateway)})
 	org.Append(org.Change(grant))
+	org.Append(org.Change(roster.Change{DropVouchers: lists.Without(org.Head.Roster.Authority().Vouchers, []wire.Key{org.Key(largeGateway)})}))
 	for _, length := range []int{0, 1000} {
 		b.Run(fmt.Sprint(length), func(b *testing.B) {
 			r := deskIn(b, org)

@@ -79,6 +79,8 @@ type app struct {
 	json    bool   // --json was given
 	yes     bool   // --yes was given
 	started bool   // the arguments were well formed
+	// verified is the last snapshot that the command has checked for signing.
+	verified verifiedSnapshot
 }
 
 func newApp(env Env) *app {
