@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"qmesh/internal/device/notify"
 )
 
 func TestAWebhooksURLNeedNotBeOnTheCommandLine(t *testing.T) {
@@ -27,7 +30,8 @@ func TestOnlyAMissingFileOfAWebhookLetsTheDaemonStart(t *testing.T) {
 		u := upFlags{hooks: []string{target}}
 		u.config.NotifyEvery = time.Minute
 		hooks, err := u.webhooks(newApp(Env{Stderr: &said}))
-		if len(hooks) > 0 || (err == nil) != starts || strings.Contains(said.String(), target) != starts {
+		warned := len(hooks) == 1 && strings.Contains(notify.New(hooks, 0, nil)[0].Warning(), target)
+		if (err == nil) != starts || warned != starts || strings.Contains(fmt.Sprint(err, &said), "secret") {
 			t.Errorf("%s gave %v and %v, and it said %q", target, hooks, err, said.String())
 		}
 	}
