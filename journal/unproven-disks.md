@@ -1,49 +1,93 @@
 # What proves that a restored voucher is current?
 
-**The problem.** An independent tester (a model) forked the log with one restored voucher, and let a removed laptop back in with four other restores.
-Seals, grants and answers to polls each had their own idea of when a restore was over.
+**The problem.** A voucher that comes back from a backup may have forgotten an entry that it sealed. If it seals a rival, the log forks. If it grants leases, a removed laptop is let back in.
+An independent tester (a model) did both. Over two releases the fixes grew to eight kinds of proof, and four known forks were left.
 
-**The rule.** A restored sealer seals nothing, grants nothing and answers no poll until one of these holds:
+**How I knew that the kinds were the trouble.** A review (by a model) tried every mix of restored, lying and absent parties, for 54 sizes of up to 9 admins and 13 vouchers, on a model that shares no code with qmesh.
 
-1. Enough vouchers that do answer have been heard to include one of every quorum that it was in.
-2. A whole quorum of admins has voted for one entry at this device since it started.
-3. A whole quorum's votes for one entry are dated since it started, and one voucher answers. For a reseat, no voucher need answer.
-4. With no voucher to answer, [two devices date such votes](bugs/phone-admins-cannot-wake-a-restored-voucher.md). Or they are dated since the restore, every device answers with nothing newer, and most of them (two at least) have kept their disks.
-5. An entry is saved, and a quorum's tools have [signed a challenge](bugs/restored-voucher-deadlocks-with-nothing-to-sign.md) of this run.
+| rules | sizes that fork, of 54 |
+|---|---|
+| the eight proofs | 54 by the admins' word, 54 by dated votes, 30 by witnesses |
+| the three below | 0 |
+| the three, less the margin of witnesses | 30 |
+| the three, less the roll call | 54 |
+| the three, and dated votes | 54 |
+| the three, and one admin who lies in answering | 45, which stays a limit |
 
-Except in a reseat, the admins' entry counts only if it passes over no entry that may have been sealed. The new quorum shares an admin with every old one.
-That admin's tool refuses an older log, or sends its old vote again. An entry may have been sealed if its votes and the admins who have not been heard since make a quorum.
-At first only votes with old dates counted, and [a resumed clock forked the log](bugs/restored-voucher-with-a-resumed-clock-forks-the-log.md).
+## The rule
+
+[The manual](../docs/design/sync.md#after-a-restore) states it. Three things prove a voucher, and no date is among them.
+
+1. **Witnesses,** with a margin of f. Without it, four vouchers forked: one restored, one faulty and one behind. It costs one more witness at sizes such as 4 and 7, and none at 140.
+2. **Admins** who answer a challenge from sound records. The old code took "nobody is left to ask" for "enough have answered".
+3. **A whole roll call,** once the admins have said all that they can.
+
+## Why the challenge travels
 
 | option | why not |
 |---|---|
-| Every device in the old roster answers | The earlier rule. All may be as old, and the last to answer was the stolen laptop |
+| Every device in the old roster answers, and no admin | The first rule. All may be as old, and the last to answer was the stolen laptop |
 | Any fresh quorum | The shared admin may have voted for the lost entry without seeing it saved, and then helps a rival to its place |
-| A quorum signs at each restored voucher | Sound without clocks, but a mesh of 140 gateways would need about 70 rounds |
-| Dated votes alone | A restored machine's clock may have gone back too, and old votes then look new |
-| Only a reseat | Sound, but takes 7 of 9 admins and two rounds for every move to a new disk. It remains the way out |
-| A field in the answer that says "restored" | The previous release refuses unknown fields. It understands silence |
+| A quorum signs at each restored voucher | Sound without clocks, but 140 gateways need about 70 rounds, and a page cannot sign there at all |
+| Votes that are dated since the start | The second rule. Clocks [resumed from the backup](bugs/restored-voucher-with-a-resumed-clock-forks-the-log.md), then were [fast](bugs/sole-voucher-trusts-votes-from-before-its-restore.md). Each fix asked one more clock, and left the case in which all are wrong |
+| Only a reseat | Sound, but takes 7 of 9 admins and two rounds for every move to a new disk |
+| The tool asks every sealer for a nonce | Each removal would wait for 150 round trips, or for their timeouts |
+| **The voucher gossips a nonce** | Chosen. It needs a new kind of message, and no format. The previous release refuses that kind and loses nothing else |
 
-**Cost.** A restored sole voucher, or two restored vouchers of three, stay down until a quorum signs. Only the first case was so before, and only while a device was off.
+Four choices inside it:
 
-**What remains.** If the admins' vote records are restored with the voucher, and the devices that know more stay off, nothing holds a trace of the lost entries.
-A restored voucher of the previous release still answers polls.
+- **One signature covers every nonce.** A hardware token would otherwise need 140 touches.
+- **The answer names the head, and the challenge does not.** My first sketch put the voucher's head in the challenge. Each entry that it then fetched would have voided the answers, and an admin who was ahead could say nothing. Now the voucher holds such an answer until it has caught up, and `status` names that admin.
+- **A challenge carries what is left of its lifetime.** A restored disk has no counter and no clock, so nothing orders one run's nonce after another's. With a fresh lifetime at each hop, new links would have kept a dead nonce alive for ever.
+- **A saved entry is still required.** Agents answer by themselves. Without that entry a voucher would wake with no person's knowledge, and [serve whatever it had forgotten](bugs/helpdesks-removal-proves-a-restored-voucher.md).
 
-**A wrong guess.** The fresh quorum was thought to be enough, because "one of them would have refused". With five admins on real daemons, the shared admin's tool did not refuse: it had cast the first vote, and never seen the result.
+These were measured on replicas in simulated time, with every voucher restored and five admins signing at one laptop:
 
-**The fourth proof came later.** Without it, `scenarios/independent/one-gateway.yaml` failed: admins who sign at a laptop could never wake a sole voucher.
-The devices' word alone was rejected again, because a removal that was signed at the gateway overnight is on no other disk. Votes of any age were rejected, because a laptop may hold an entry whose seal it missed.
-At first it took [votes from the minute before the start](bugs/sole-voucher-trusts-votes-from-before-its-restore.md), since the scenario's admins sign two seconds before that.
+| vouchers | challenges on one link, first 20 s | answers and endings | from the last vote to every lease |
+|---|---|---|---|
+| 1 | 0.5 kB | 0.7 kB | 1 ms |
+| 7 | 3.3 kB | 2.7 kB | 2.3 s |
+| 140 | 44 kB | 46 kB | 1.0 s |
+
+Afterwards the whole mesh repeats one challenge, of about 160 bytes, in two seconds at most.
+
+## When a recovery ends
+
+A recovered key may have forgotten votes, so its word rules nothing out. That used to end by dates, and [a slow clock ended it too soon](bugs/slow-clock-ends-a-recovery.md).
+Only a change with a nonce that the key drew afterwards is provably newer than every forgotten vote. So the mark ends when such a change is accepted.
+
+The review proposed that `recover` make that proposal itself. I did not build that. An undecided change holds up every approved one behind it, so each first use of a hardware key would have stalled
+scripts that approve by id. Instead every command of a marked key says what to do, and a page offers it as a card. A key that stays marked is safe, since it only costs a roll call.
+
+In a reseat each marked voter counts as one more liar. At first a convict with a mark counted twice, which stopped a reseat among three admins that had been safe.
+`--vouchers-destroyed` lifts that, and now needs its own roll call.
+
+## What the simulator found
+
+`TestRestores` had no liars and no restored records, so it could find none of these forks. With both, the old rule for the admins' word forked 1 storm of 600.
+Random restores seldom hide every holder of an entry, so one act now does that on purpose. With one rule weakened at a time, 200 storms fork this often:
+
+| rule taken out | forks |
+|---|---|
+| a vote alone proves nothing | 8 |
+| an answer names its votes | 4 |
+| a roll call is whole | 3 |
+| a marked record is not sound | 2 |
+| an answer counts only from its own head | 1 |
+| the margin of witnesses, or the pin | 0. Scripted tests in `replica` fork without each |
+
+It also found [a fork that the model could not](bugs/proven-voucher-seals-a-later-rival.md), because the model has one moment and no afterwards.
+
+## Wrong guesses
+
+- A fresh quorum was thought to be enough, because "one of them would have refused". With five admins on real daemons, the shared admin's tool did not refuse: it had cast the first vote, and never seen the result.
+- The scenario `one-gateway` signs only while its voucher is down, and three proofs by dates were added to let it pass. No rule can tell those votes from older ones. Its admins now also run a command once the voucher is back.
+- I took the first stalls with liars for bugs. They were liars that ignore the roll call. The way on is to remove them, as `status` says.
 
 ## What no rule can give
 
-Take two histories. In one, an entry is accepted after the backup and reaches a laptop, which is then switched off. In the other, nothing happens after the backup.
+Take two histories. In one, an entry is accepted after the backup and reaches a laptop, which is then removed. In the other, nothing happens after the backup.
 If the vouchers and the signers' vote records are all restored, everything that can be asked is the same in both, byte for byte.
-So a rule that lets the second mesh go on lets the first fork. To wait for every device would stop the mesh for good at its first lost laptop.
+So a rule that lets the second mesh go on lets the first fork, though only from a device that no longer belongs.
 
 The same holds for an admin's disk that goes back to a snapshot, or a FAT stick that is restored with its files' times. If the forgotten vote has not reached the device at hand, the tool sees just what it saw before that vote.
-
-## In the simulator
-
-`TestRestores` restores any number of vouchers, has the admins follow the runbook, and checks every promise. At first [one storm in ten landed no further change](bugs/restored-vouchers-seal-neither-of-two-saved-entries.md).
-In 9 of 200 the oldest entries were on no disk any more, so a voucher must fetch only those that some member holds.

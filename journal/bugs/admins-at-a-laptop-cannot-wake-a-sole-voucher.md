@@ -11,3 +11,4 @@
 **Cost.** One question to each device. A restored device of an earlier release passes for one that kept its disk.
 
 **Test.** `TestAQuorumAtALaptopWakesASoleVoucherOnlyWithTheWordOfItsDevices` in `internal/core/replica`.
+- **Since replaced.** That rule and its test are gone. Only [answers to a challenge](../unproven-disks.md) now speak for the admins.

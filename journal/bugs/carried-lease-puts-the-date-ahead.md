@@ -8,4 +8,4 @@
 - **Two failed attempts.** The gateway kept its own clock's date if the grant fitted that, and then did so only for a clock that had been set. With a clock 50 minutes slow and an hour's way back, an access ended 50 minutes late under both. `TestACarriedLeaseVouchesForNoClockThatFitsItsJourney` shows it.
 - **Why no fix is possible.** Take a power cut of no length, 45 minutes out and 1 back. Then take a cut of 45 minutes, no time out and 46 back. The gateway's disk, both its clocks and the file are the same, and the true dates are 45 minutes apart. So an access that ends between them is cut short in one case, or prolonged in the other. Only the neighbours differ, and they may be the locum.
 - **Cost.** A timed rule starts late by the time that the quickest grant took to come back.
-- **Tests.** `TestACarriedLeaseStartsNoRuleEarly`, `TestACarriedLeaseConfirmsTheDateThatABatteryKept` and `TestKnownIssueACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery` in `internal/core/lease`.
+- **Tests.** `TestACarriedLeaseStartsNoRuleEarly`, `TestACarriedLeaseConfirmsTheDateThatABatteryKept` and `TestLimitACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery` in `internal/core/lease`.

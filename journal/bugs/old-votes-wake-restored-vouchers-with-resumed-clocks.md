@@ -11,3 +11,4 @@
 **Cost.** If none of those vouches for its clock, the admins must sign at a restored voucher.
 
 **Test.** `TestVotesFromElsewhereAreDatedByTheWitnessesClock` in `internal/core/replica`.
+- **Since replaced.** That rule and its test are gone. Only [answers to a challenge](../unproven-disks.md) now speak for the admins.

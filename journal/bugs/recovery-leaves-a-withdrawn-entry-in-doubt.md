@@ -5,4 +5,4 @@
 - **Cause.** The recovered record may have lost the fifth vote. A whole quorum counts even if it is withdrawn later, so the voucher may have sealed that entry.
 - **A failed attempt.** Trusting a recovered key once all the admins have signed woke the voucher. It also forked the log, where the vote had been cast and a laptop that was off held the entry.
 - **Why it stays.** In those two histories the voucher gets the same bytes from every admin, and a snapshot's return leaves no trace at the key. Only the devices differ, so each must answer or be removed.
-- **Test.** `TestKnownIssueOneRecoveryLeavesAWithdrawnEntryInDoubt` in `replica` shows it. `TestARecoveredAdminMayHaveCompletedAWithdrawnEntry` is the other history.
+- **Test.** `TestLimitOneRecoveryLeavesAWithdrawnEntryInDoubt` in `replica` shows it. `TestARecoveredAdminMayHaveCompletedAWithdrawnEntry` is the other history.

@@ -7,3 +7,4 @@
 - **The first attempt** forked in four ways, which an independent tester (a model) found. It dropped the mark once a marked vote's entry was accepted, though that may have been sealed before the loss. It set none at a device that had missed the switch, nor while the vouchers answered, though the vote may be at a dark site. And the voucher ignored the entries that a marked admin named.
 - **Cost.** 32 bytes in those votes, and one more admin at a restore for each marked record. If that leaves a withdrawn proposal in doubt, the voucher waits for every device.
 - **Test.** The script `key_recovered_unheard`, `TestAVoteSaysThatItsRecordIsOldToAVoucherThatHeardOfNoRecovery` in `replica`, `TestARecoveredRecordMarksItsVotesUntilOneIsAccepted` in `signer`, and `TestARecoveredDeskMarksItsVotes`.
+- **Since replaced.** That rule and its test are gone. Only [answers to a challenge](../unproven-disks.md) now speak for the admins.

@@ -6,6 +6,6 @@
 - **First fix.** It also needs an accepted vote that the key has cast since. But that could be for an older entry.
 - **Second fix.** The key's first vote ends nothing, and dates the recovery again. So does any vote by a clock that is a minute behind all the entry's other votes, and the vote after that.
 - **Rejected.** Dating the recovery after every waiting entry misses those that arrive later, and one fast clock would keep the mark for years.
-- **Still open.** The clock stays slow, and two older entries arrive in turn, each after that clock has passed its date. The tool sees just what it would with a right clock and new entries. Only a change that the key itself has proposed since is provably new. To wait for one would mark for good every admin who only approves, and one lost key could then keep restored vouchers shut for ever.
-- **Cost.** The mark lasts for two changes on which that admin votes.
-- **Test.** `TestOnlyAnEntryFromAfterARecoveryEndsIt` and `TestVotesForOlderEntriesEndNoRecoveryThatASlowClockDated` in `signer`.
+- **Last fix.** Those fixes left a clock that stays slow while two older entries arrive in turn. The mark now ends only when [a change that the key has proposed since](../unproven-disks.md#when-a-recovery-ends) is accepted, and no date is read.
+- **Cost.** An admin who only approves must propose one change.
+- **Test.** `TestOnlyAChangeThatAKeyHasProposedSinceEndsItsRecovery` and `TestVotesForOlderEntriesEndNoRecovery` in `signer`.

@@ -21,11 +21,12 @@ const (
 	leastGap = time.Second
 	// A voucher repeats its challenge after firstRepeat, and then ever later.
 	firstRepeat = 4 * time.Second
+	// meshGap is how often, however many vouchers wait, one of them repeats itself.
+	meshGap = 2 * time.Second
 )
 
-// longestRepeat keeps a mesh whose sealers all wait to one challenge in two seconds.
 func longestRepeat(sealers int) time.Duration {
-	return max(15*time.Second, 2*time.Second*time.Duration(sealers))
+	return max(15*time.Second, meshGap*time.Duration(sealers))
 }
 
 // lifetime is how long a challenge is held unless it is repeated.
@@ -116,7 +117,8 @@ func (b *Board) Step(now time.Duration) (_ time.Duration, err error) {
 		return pace.Never, nil
 	}
 	if now >= b.repeatAt {
-		b.repeatAt = now + min(max(firstRepeat, 3*(now-b.askedAt)), longestRepeat(b.sealers()))
+		crowded := meshGap * time.Duration(len(b.posted))
+		b.repeatAt = now + min(max(firstRepeat, 3*(now-b.askedAt), crowded), longestRepeat(b.sealers()))
 		err = b.announce(now)
 	}
 	return b.repeatAt, err

@@ -140,7 +140,7 @@ func TestACarriedLeaseConfirmsTheDateThatABatteryKept(t *testing.T) {
 }
 
 // The gateway sees just what it would if the whole journey had been the way back, when the access would be over.
-func TestKnownIssueACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery(t *testing.T) {
+func TestLimitACarriedLeaseEndsAccessEarlyAfterARebootWithNoBattery(t *testing.T) {
 	t.Parallel()
 	if ahead, _ := carryAfterReboot(t, false).ahead(); ahead < time.Hour {
 		t.Errorf("the issue is gone: the date is ahead by %v", ahead)

@@ -117,7 +117,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	others := len(s.Recovering) > 0 && !slices.Contains(s.Recovering, v.Self) // which says for itself what it waits for
 	if others && now.Boot-d.started.Boot > lonelyAfter && s.Lease != api.LeaseValid {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("%s was restored, and seals and grants nothing until it has heard from enough other vouchers; "+
-			"start them, or if they were restored too, have a quorum sign a change at one of them, or if they are gone for good, run 'qmesh reseat' at this device", strings.Join(names(v.Roster, s.Recovering), " and ")))
+			"start them, or if they were restored too, have a quorum sign a change such as 'qmesh rotate', or if they are gone for good, run 'qmesh reseat' at this device", strings.Join(names(v.Roster, s.Recovering), " and ")))
 	}
 	return s
 }

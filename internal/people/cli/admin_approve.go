@@ -117,7 +117,7 @@ rest. The id of a report signs the removal that it asks for. --all covers no rep
 			return nil
 		},
 	}, func(ctx context.Context, s *sitting, ids []string) error {
-		s.destroyed = destroyed
+		s.destroyed = destroyed && s.callTheRoll(ctx)
 		ids, err := s.approveReports(ctx, ids)
 		if err != nil || len(ids) == 0 && !all {
 			return err

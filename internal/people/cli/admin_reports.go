@@ -110,7 +110,7 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 		err = s.decide(ctx, d)
 	}
 	if err == nil && unsigned != nil {
-		err = s.spare(unsigned)
+		err = s.spare(ctx, unsigned)
 	}
 	if err != nil {
 		return nil, err
@@ -119,10 +119,11 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 }
 
 // spare keeps the owner's word against removals that nobody has signed here.
-func (s *sitting) spare(keys []wire.Key) error {
+func (s *sitting) spare(ctx context.Context, keys []wire.Key) error {
 	if err := s.checkAdmin(); err != nil {
 		return err
 	}
+	defer s.keepCheckpoint(ctx)
 	return s.key.Update(s.log, func(record *signer.Record) error {
 		session := s.begin(record, s.ledger)
 		for _, key := range keys {

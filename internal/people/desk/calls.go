@@ -33,7 +33,9 @@ func (d *Desk) routeCalls() {
 	d.mux.Handle("POST /api/pair", d.handle(d.pair))
 	d.mux.Handle("GET /api/vault", d.handle(d.forBrowser(d.openVault)))
 	d.mux.Handle("POST /api/vault", d.handle(d.forBrowser(d.keep)))
-	for pattern, c := range map[string]adminCall{"GET /api/state": d.state, "GET /api/snapshot": d.snapshot, "GET /api/answering": d.answering} {
+	for pattern, c := range map[string]adminCall{
+		"GET /api/state": d.state, "GET /api/snapshot": d.snapshot, "GET /api/answering": d.answering, "GET /api/log": d.lendLog, "POST /api/log": d.takeLog,
+	} {
 		d.mux.Handle(pattern, d.handle(d.forBrowser(d.ifEnrolled(c))))
 	}
 }

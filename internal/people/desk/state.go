@@ -32,6 +32,9 @@ type state struct {
 	Owed *wallet.Tap `json:"owed,omitempty"`
 	// Waits means that some change has yet to be logged, whichever cards the page asked for.
 	Waits bool `json:"waits,omitempty"`
+	// Position is that of the head, and Restored means that the device may have lost a newer one.
+	Position uint64 `json:"position"`
+	Restored bool   `json:"restored,omitempty"`
 	// Fates says what has come of each answer that the page has named.
 	Fates []fate `json:"fates,omitempty"`
 
@@ -98,6 +101,7 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	for i := range s.Cards {
 		d.annotate(&s.Cards[i], l, s.Alone != "")
 	}
+	s.Position, s.Restored = l.Head().Header.Position, status.Restored
 	d.mindRestores(r, &s, admin)
 	s.Signer, s.Found = d.signerTag(), wallet.Find(l, r.FormValue("find"))
 	if s.Fates, err = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != ""); err != nil {

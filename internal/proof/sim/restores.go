@@ -18,7 +18,7 @@ import (
 // They are restored only while some other member holds the accepted log, since no rule brings back what is on no disk.
 func (w *world) restoreVouchers() {
 	switch chosen := w.someVouchers(); {
-	case w.chance(0.3):
+	case w.chance(0.5):
 		w.loseAnEntry()
 	case !w.logSurvives() || w.chance(0.3):
 		w.backUp(chosen)
@@ -45,7 +45,8 @@ func (w *world) loseAnEntry() {
 	if len(chosen) > 1 && w.chance(0.5) {
 		chosen = chosen[:1+w.rng.IntN(len(chosen)-1)]
 	}
-	w.backUp(chosen)
+	liars := filter(w.nodes, func(n *node) bool { return !n.honest() })
+	w.backUp(slices.Concat(chosen, liars))
 	// As many vouchers as can miss the entry do so.
 	a := w.oracle.head().roster.Authority()
 	stale := some(w, w.nodes, func(n *node) bool { return a.IsSealer(n.key) && n.honest() && !slices.Contains(chosen, n) })
@@ -55,7 +56,14 @@ func (w *world) loseAnEntry() {
 	}
 	w.seen["entries lost in a restore"]++
 	w.wait(10 * w.Latency)
-	w.net.split(filter(w.nodes, func(n *node) bool { return !slices.Contains(chosen, n) && w.holdsTheLog(n) }), false)
+	w.net.split(filter(w.nodes, func(n *node) bool { return !slices.Contains(chosen, n) && n.honest() && w.holdsTheLog(n) }), false)
+	for _, n := range filter(liars, (*node).up) { // they hide the entry too
+		w.crashOne(n)
+		n.durable, n.claims = n.backup.Backup(), claims{contact: n.contact}
+		for _, other := range filter(w.nodes, func(other *node) bool { return !slices.Contains(chosen, other) && w.holdsTheLog(other) }) {
+			w.net.blocked[n.index][other.index], w.net.blocked[other.index][n.index] = true, true
+		}
+	}
 	w.restore(chosen)
 	w.wait(2*w.Pace + 10*w.Latency)
 	w.changeAtOneOf(chosen)
@@ -99,7 +107,7 @@ func (w *world) restore(vouchers []*node) {
 		n.durable.Write(replica.MarkRestored())
 		n.durable.Sync()
 	}
-	share := pick(w.rng, 0, 0.3, 1)
+	share := pick(w.rng, 0, 0.3, 1, 1)
 	for _, a := range filter(w.admins, func(a *admin) bool { return w.OldRecords && a.backup != nil && w.chance(share) }) {
 		a.recover()
 	}
@@ -154,6 +162,11 @@ func (w *world) followTheRunbook() {
 		if at := one(w, w.members(), (*node).usable); at != nil {
 			a.attend(at)
 		}
+	}
+	// A voucher that has only just learnt that it is one has seen no change saved since.
+	idle := func(n *node) bool { return w.Restores && n.unproven() && len(n.ledger().Nodes()) == 0 }
+	if w.changeAtOneOf(filter(waiting, idle)) {
+		w.wait(time.Second + 10*w.Latency)
 	}
 }
 

@@ -3,6 +3,7 @@ import * as answers from "./answers.js";
 import { showCards, showFinished } from "./cards.js";
 import { count, el, nothing } from "./common/dom.js";
 import { enrol, greet, pair, showLocked, showNeedsLink, showRequest, spareLink } from "./enrol.js";
+import { followLog } from "./log.js";
 import * as passkey from "./passkey.js";
 import * as search from "./search.js";
 import { get } from "./storage.js";
@@ -70,6 +71,7 @@ async function showState(asked, state) {
   const { warnings, asides, alone, cards: waiting, found } = state;
   shown = waiting ?? [];
   followVotes(state, () => wake());
+  followLog(state);
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", [alone, ...(warnings ?? [])].map((text) => text && el("p.warning", text)),
