@@ -10,7 +10,7 @@ import (
 type saved struct {
 	Version int    `cbor:"1,keyasint"`
 	Seq     uint64 `cbor:"2,keyasint"`
-	// Records has a former hub's twice. Release 58bc3ff writes it so, and would refuse a new field, and with it the whole cache.
+	// Records has a former hub's twice, which marks it as one.
 	Records []record `cbor:"3,keyasint,omitempty"`
 }
 

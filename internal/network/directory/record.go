@@ -31,7 +31,7 @@ type Location struct {
 	// Borders lists the neighbours that have some.
 	Homes   []wire.Key `cbor:"8,keyasint,omitempty"`
 	Borders []wire.Key `cbor:"9,keyasint,omitempty"`
-	// Uplink is the rate that a hub was told its uplink has. Release 58bc3ff cannot read it, so it is left out before format 4.
+	// Uplink is the rate that a hub was told its uplink has.
 	Uplink Kbits `cbor:"10,keyasint,omitzero"`
 }
 

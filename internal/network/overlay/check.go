@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/network/timing"
 )
 
@@ -149,16 +150,15 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if !n.view.Known(to) {
 		return m
 	}
-	if m.Digest = n.digest(); p != nil && p.readsLoad {
-		n.tellLoad(&m, to)
-	}
+	m.Digest, m.Format = n.digest(), roster.MaxFormat
+	n.tellLoad(&m, to)
 	if n.lost {
 		m.Flags |= Lost
 	}
 	if n.lacking && !n.voucher && n.near(to) {
 		m.Flags |= Lacking
 	}
-	if m.Flags |= Tiered; n.noGateway && n.near(to) {
+	if n.noGateway && n.near(to) {
 		m.Flags |= NoGateway
 	}
 	if p != nil && n.tellsNames(p) {
@@ -188,15 +188,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 		p.followedAt = n.now
 	}
 	n.trade(from, m.Digest) // first, since a full queue has room for one datagram at a time
-	if p != nil {
-		p.readsLoad = m.Flags&Tiered != 0
-	}
 	answer := n.report(Answer, from, m.Nonce)
 	if n.findingOut() { // the neighbour knows better
 		answer.Flags |= m.Flags & Lost
-	}
-	if m.Flags&Tiered != 0 && n.view.Known(from) {
-		n.tellLoad(&answer, from)
 	}
 	n.send(from, answer, Routed)
 	n.chase(n.byKey[from], m.Digest)
@@ -253,7 +247,6 @@ func (n *Node) answered(from wire.Key, m Message) {
 	n.takeLack(p, m.Flags)
 	n.takeTiers(p, m)
 	n.takeFull(p, m.Full)
-	p.readsLoad = m.Flags&Tiered != 0
 	n.takeCongestion(p, m.Congestion)
 	if restarted := m.Flags&Linked == 0 && askedAt-p.linkedAt > timing.Early; restarted && p.linked() {
 		n.hangUp(p)

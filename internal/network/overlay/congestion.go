@@ -7,7 +7,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/network/timing"
 )
 
@@ -145,12 +144,11 @@ func (n *Node) calls(p *peer) bool {
 	return !n.near(p.key) && n.now-max(p.followedAt, p.heard) < timing.Idle
 }
 
-// tellLoad adds to a check what release 58bc3ff cannot read: this device's load and format.
+// tellLoad adds to a check how loaded this device is.
 func (n *Node) tellLoad(m *Message, to wire.Key) {
 	if m.Congestion = n.uplink.level; n.told.Congested && n.near(to) {
 		m.Congestion = 1
 	}
-	m.Format = roster.MaxFormat
 	m.Full = n.byKey[to] != nil && n.byKey[to].surplus
 }
 

@@ -55,15 +55,12 @@ func TestCallersKeepToACongestedHubsBudgetUntilItEases(t *testing.T) {
 	}
 }
 
-// Release 58bc3ff takes a datagram for a check only if three zeros follow its kind.
-func TestTheFourthReleaseIsNotToldOfLoad(t *testing.T) {
+// Release 66a9f5b0 would take a device that left the top flag unset for one that reads no load and keeps no tiers.
+func TestEveryCheckSetsTheTopFlag(t *testing.T) {
 	t.Parallel()
-	w, hub := impair(t, 200*time.Millisecond, true)
-	w.pass(20 * time.Second)
-	for flags, told := range map[Flags]bool{Source: false, Source | Tiered: true} {
-		hub.Receive(w.Now(), w.devices[10].key, Message{Kind: Ask, Flags: flags, Digest: hub.digest()})
-		if answer := hub.Drain().Sends[0].Message.Encode(); ([3]byte(answer[1:]) != [3]byte{}) != told {
-			t.Errorf("flags %b drew the answer %x", flags, answer)
+	for _, kind := range []Kind{Ask, Answer} {
+		if b := (Message{Kind: kind, Flags: Source}).Encode(); b[4] != 0b1010_0000 {
+			t.Errorf("a check of kind %d is %x", kind, b)
 		}
 	}
 }

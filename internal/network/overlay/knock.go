@@ -105,7 +105,7 @@ func (n *Node) findClosed() func(hub *peer) bool {
 
 func (n *Node) tellClosed(p *peer) {
 	if n.near(p.key) && n.follows(p) && n.view.Known(p.key) {
-		n.send(p.key, Message{Kind: Closed, Silent: union([]byte{0}, n.closedHubs)}, Routed) // no datagram is empty
+		n.send(p.key, Message{Kind: Closed, ClosedHubs: union([]byte{0}, n.closedHubs)}, Routed) // no datagram is empty
 	}
 }
 

@@ -23,9 +23,9 @@ const (
 	// Ask and Answer are the two halves of a check.
 	Ask
 	Answer
-	// Seek names servers that their hubs cannot reach. Releases up to 724c1cf4 ignore it.
+	// Seek names servers that their hubs cannot reach.
 	Seek
-	// Closed tells a LAN, in Silent, which hubs take no connection from its borders. Those releases ignore it too.
+	// Closed tells a LAN which hubs take no connection from its borders.
 	Closed
 )
 
@@ -49,9 +49,10 @@ const (
 	Source
 	// Lacking: the sender is a border on the receiver's LAN, and too few hubs answer it.
 	Lacking
-	// Tiered: the sender serves the tiers of a large site. Release 58bc3ff does not.
-	Tiered
 )
+
+// alwaysSet is a flag of every check. Release 66a9f5b0 tells of its load, and forms tiers, only with peers that set it.
+const alwaysSet Flags = 1 << 7
 
 // A Name stands for an order's bytes.
 type Name [8]byte
@@ -72,13 +73,15 @@ type Message struct {
 	Names []Name
 	// Servers is set in a Seek.
 	Servers []wire.Key
+	// ClosedHubs is set in a Closed. It is a set like Silent.
+	ClosedHubs []byte
 	// An Answer repeats its Ask's Nonce.
 	Nonce  uint32
 	Flags  Flags
 	Digest Digest
 	// Congestion is that of the sender's uplink.
 	Congestion Congestion
-	// Format is the latest format of the log that the sender reads. Releases up to 724c1cf4 give 0.
+	// Format is the latest format of the log that the sender reads.
 	Format uint8
 	// Full asks the receiver to prefer other hubs.
 	Full bool
@@ -95,14 +98,14 @@ func (m Message) Size() int {
 	if m.Kind.check() {
 		return checkSize + len(m.Silent)
 	}
-	return 1 + len(m.Order) + len(m.Silent) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
+	return 1 + len(m.Order) + len(m.ClosedHubs) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
 }
 
 // Encode returns the datagram.
 func (m Message) Encode() []byte {
 	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
 	if m.Kind.check() {
-		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags)), m.Nonce)
+		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags|alwaysSet)), m.Nonce)
 		if m.Full {
 			b[2] = 1
 		}
@@ -114,7 +117,7 @@ func (m Message) Encode() []byte {
 	for _, key := range m.Servers {
 		b = append(b, key[:]...)
 	}
-	return append(append(b, m.Silent...), m.Order...)
+	return append(append(b, m.ClosedHubs...), m.Order...)
 }
 
 // Decode is the inverse of Encode. The result shares b's memory.
@@ -130,7 +133,7 @@ func Decode(b []byte) (Message, error) {
 	case len(rest) > maxNames*len(Name{}):
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
 	case check && len(b) >= checkSize:
-		m.Flags, m.Nonce, m.Digest = Flags(rest[3]), binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
+		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
 		m.Format = rest[0]
 		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), worstCongestion), b[checkSize:]
 	case list && len(rest)%len(Name{}) == 0:
@@ -142,7 +145,7 @@ func Decode(b []byte) (Message, error) {
 			m.Servers = append(m.Servers, wire.Key(key))
 		}
 	case m.Kind == Closed:
-		m.Silent = rest
+		m.ClosedHubs = rest
 	default:
 		return Message{}, fmt.Errorf("%w: a datagram of kind %d and %d bytes", wire.ErrMalformed, m.Kind, len(b))
 	}

@@ -212,7 +212,7 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 	case m.Kind == Seek:
 		n.takeSeek(from, m.Servers)
 	case m.Kind == Closed:
-		n.takeClosed(from, m.Silent)
+		n.takeClosed(from, m.ClosedHubs)
 	case n.view.Known(from):
 		n.offered(from, m)
 	}

@@ -83,11 +83,11 @@ type peer struct {
 	saysClosed closedList
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
-	lost, lacking, flat, noGateway bool
-	digest                         Digest
-	names                          []byte
-	repeats                        int
-	tradedAt, behindAt             time.Duration
+	lost, lacking, noGateway bool
+	digest                   Digest
+	names                    []byte
+	repeats                  int
+	tradedAt, behindAt       time.Duration
 	// differsAt is when the first of those answers came.
 	differsAt time.Duration
 	congestion
@@ -96,8 +96,6 @@ type peer struct {
 	leaveAt, fullUntil time.Duration
 	// older is set if it reads fewer formats than this device.
 	older bool
-	// readsLoad is unset for release 58bc3ff, which drops a check that tells of load.
-	readsLoad bool
 }
 
 const lateAfter, silentAfter = 2, 4

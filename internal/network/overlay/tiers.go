@@ -16,7 +16,7 @@ import (
 //	            8 devices  32         128        512
 //
 // Each device below tier 0 takes M sources in the tier above, and keeps its gateway on standby. It
-// follows the gateway instead if too few devices above it answer, or if one of them keeps no tiers.
+// follows the gateway instead if too few devices above it answer.
 
 const (
 	topTier, fanOut = 8, 4
@@ -77,17 +77,11 @@ func (n *Node) takeGateway() {
 
 // findAbove returns M devices in the tiers above that will pass everything on, or nil if there are not so many.
 func (n *Node) findAbove() (above []*peer) {
-	flat := func(key wire.Key) bool { return n.peer(key).flat }
-	if n.around.OwnWayOut || n.around.LANs != nil || slices.ContainsFunc(n.gateways, flat) {
+	if n.around.OwnWayOut || n.around.LANs != nil {
 		return nil
 	}
 	for i, key := range n.upper {
-		switch p := n.peer(key); {
-		case p.silent:
-			continue
-		case p.flat:
-			return nil
-		default:
+		if p := n.peer(key); !p.silent {
 			above = append(above, p)
 		}
 		if len(above) < n.m() {
@@ -104,10 +98,9 @@ func (n *Node) findAbove() (above []*peer) {
 
 // takeTiers notes what an answer says of them.
 func (n *Node) takeTiers(p *peer, m Message) {
-	flat, noGateway := m.Flags&Tiered == 0, m.Flags&NoGateway != 0
-	older := m.Format < roster.MaxFormat
-	if told := m.Digest != 0; told && (flat != p.flat || noGateway != p.noGateway || older != p.older) {
-		p.flat, p.noGateway, p.older = flat, noGateway, older
+	noGateway, older := m.Flags&NoGateway != 0, m.Format < roster.MaxFormat
+	if told := m.Digest != 0; told && (noGateway != p.noGateway || older != p.older) {
+		p.noGateway, p.older = noGateway, older
 		n.rechoose()
 	}
 }
@@ -132,7 +125,7 @@ func (n *Node) standbyAnswers() bool {
 
 // keysAbove is Links.Above.
 func (n *Node) keysAbove() []wire.Key {
-	if g := n.gateway; n.tier == 0 && n.neighbours >= topTier && g != nil && !g.flat {
+	if g := n.gateway; n.tier == 0 && n.neighbours >= topTier && g != nil {
 		return keysOf([]*peer{g}, (*peer).answering)
 	}
 	return keysOf(n.above, (*peer).answering)

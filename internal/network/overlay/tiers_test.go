@@ -145,7 +145,7 @@ func TestUpgradedDevicesDoNotCountOnThoseThatTheLogHasLeftBehind(t *testing.T) {
 	old := append(keys[:12:12], site[0].key)
 	w.forge = func(from *device, m *Message) {
 		if slices.Contains(old, from.key) {
-			m.Format = 0
+			m.Format--
 		}
 	}
 	w.pass(time.Minute)
@@ -162,29 +162,5 @@ func TestADeviceThatIsIsolatedFromItsNeighboursHearsFromItsGateway(t *testing.T)
 	w.wantBarred(w.sites[0][0].sign(), Bound(Case{RTT: rtt}), d)
 	if w.pass(timing.IdleCheck); !d.links[site[0].key] {
 		t.Error("it has no link to its gateway")
-	}
-}
-
-// Release 58bc3ff passes on nothing that its gateway tells it, and as a gateway tells only its followers.
-func TestADeviceFollowsItsGatewayBesideAReleaseWithNoTiers(t *testing.T) {
-	for name, isOld := range map[string]func(*device) bool{
-		"gateway":    (*device).isGateway,
-		"neighbours": func(d *device) bool { return !d.isGateway() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, site := campus(t, 30)
-			w.forge = func(from *device, m *Message) {
-				if isOld(from) {
-					m.Flags &^= Tiered | NoGateway
-				}
-			}
-			if w.pass(settling); site[0].linksOnLAN() != len(site)-1 {
-				t.Errorf("the gateway has %d links on its LAN", site[0].linksOnLAN())
-			}
-			w.forge = nil
-			if w.pass(settling); site[0].linksOnLAN() != topTier {
-				t.Errorf("after the upgrade it has %d", site[0].linksOnLAN())
-			}
-		})
 	}
 }

@@ -43,7 +43,7 @@ func (n *Node) countCrowd() {
 	}
 }
 
-// tellCrowd follows a question about a tunnel. Release 58bc3ff drops the whole probe, so it holds nothing else.
+// tellCrowd follows a question about a tunnel.
 func (n *Node) tellCrowd(p *peer) {
 	// One that asks again within its turn has not heard.
 	unheard := n.now-p.questionedAt < turnAmong(n.crowd)/2 && n.now-p.toldCrowd > timing.Idle

@@ -68,7 +68,7 @@ func (n *Node) tendTrial(p *peer) {
 }
 
 // trialSize is not packet.SafeSize, which would have the peer measure its MTU.
-// The answer has trialEcho bytes of padding, and one without, as from release 58bc3ff, proves nothing.
+// The answer has trialEcho bytes of padding, since the loss may be on the way back.
 const trialSize, trialEcho = packet.SafeSize - 1, 850
 
 // answered counts an answer with some padding, whose challenge was made at some time.

@@ -92,7 +92,7 @@ func (n *Node) describe() {
 	}
 	n.site.SetBorder(n.now, n.isHub() || len(s.homes) > 0 && len(hubs) > 0)
 	l := directory.Location{Open: s.open, Advertised: n.cfg.Advertise, Addrs: n.localAddrs(), Homes: s.homes, Borders: s.borders}
-	if n.isHub() && n.view.Roster.Format() >= 4 {
+	if n.isHub() {
 		l.Uplink = n.cfg.Uplink
 	}
 	n.choresAt = min(n.choresAt, n.dir.Describe(l))
