@@ -85,7 +85,7 @@ func (n *Node) budgetFor(p *peer) *rate.Limiter {
 
 func (n *Node) overBudget(s Send) bool {
 	budget, own := n.budgetFor(n.owners[s.Hop]), n.limits.budgets[n.cfg.Key] != nil
-	if budget == nil || forTunnel(&s.Packet) || n.site.OnLink(s.Hop.Addr) {
+	if budget == nil || forTunnel(&s.Packet) || n.onLAN(path{Hop: s.Hop}) {
 		return false
 	}
 	// A packet may overdraw the budget, or small ones would always get ahead of large ones. The debt is at most a second's.

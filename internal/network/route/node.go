@@ -39,6 +39,8 @@ type Node struct {
 	peers map[packet.ID]*peer
 	// owners says who answered a challenge at each hop, and presumed who was lately sent to at one where nobody has.
 	owners, presumed map[Hop]*peer
+	// translated holds those of the owners' hops that have an address on the LAN, and lead beyond it.
+	translated map[Hop]bool
 	// busy holds the peers with a search or a measurement under way, and changed those with a new Snapshot.
 	busy, changed []*peer
 	// early holds packets that came from a source before it had proved itself, and proved is set when one has.
@@ -66,7 +68,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n := &Node{
 		cfg: cfg, loopback: cfg.Listen.Addr().IsLoopback(), secret: randomBytes(cfg.Rand), site: lan.New(cfg.Key, cfg.Log, cfg.Rand),
 		now: epoch + now, view: cfg.View(), stats: Stats{Drops: map[wire.Refusal]uint64{}},
-		peers: map[packet.ID]*peer{}, owners: map[Hop]*peer{}, presumed: map[Hop]*peer{}, hails: map[Hop]*lan.Beacon{},
+		peers: map[packet.ID]*peer{}, owners: map[Hop]*peer{}, presumed: map[Hop]*peer{}, translated: map[Hop]bool{}, hails: map[Hop]*lan.Beacon{},
 		limits: newLimits(cfg.Rand.Uint64()), callers: newCallers(), started: epoch + now, deadline: epoch + now,
 	}
 	n.dir, n.cfg.Saved = directory.New(cfg.Config, n.site, n.now, n.view), nil

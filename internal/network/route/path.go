@@ -83,7 +83,23 @@ func (n *Node) usualCost(p *peer, r path) int {
 func (n *Node) firstHop(p *peer) *peer { return cmp.Or(n.peers[p.path.relays[0]], p) }
 
 // onLAN reports whether r goes straight to a neighbour.
-func (n *Node) onLAN(r path) bool { return r.udp() && n.site.OnLink(r.Addr) }
+func (n *Node) onLAN(r path) bool { return r.udp() && n.site.OnLink(r.Addr) && !n.translated[r.Hop] }
+
+// noteTranslation takes the address at which p sees this device by a hop that p has proved. A balancer or a forwarded
+// port may give every caller an address on the LAN, but only a neighbour sees this device at one.
+func (n *Node) noteTranslation(p *peer, r path, seen netip.AddrPort) {
+	if !r.udp() || !n.site.OnLink(r.Addr) || !seen.IsValid() {
+		return
+	}
+	if n.site.OnLink(seen) || r.Addr.Addr().IsLinkLocalUnicast() {
+		delete(n.translated, r.Hop)
+		return
+	}
+	n.translated[r.Hop] = true
+	if n.site.Addr(p.key) == r.Addr {
+		n.site.Lose(p.key)
+	}
+}
 
 func (n *Node) kind(p *peer) Kind {
 	if p.path == (path{}) || p.lost || n.view.IsBarred(p.key) {

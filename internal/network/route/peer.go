@@ -191,6 +191,7 @@ func (p *peer) provenByUDP() (paths []path) {
 func (n *Node) disprove(p *peer, hop Hop) {
 	p.proven = slices.DeleteFunc(p.proven, func(o Hop) bool { return o == hop })
 	delete(n.owners, hop)
+	delete(n.translated, hop)
 	if p.path.Hop == hop {
 		p.path, p.mtu = path{}, mtu{}
 	}

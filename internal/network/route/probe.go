@@ -113,7 +113,7 @@ func (n *Node) receiveProbe(p *peer, body []byte, r path) error {
 	case current:
 		n.answered(p, r, pr)
 	case surveyed:
-		n.timed(p, r, pr.Answer.At)
+		n.timed(p, r, pr)
 	case strayed && n.mayChallenge(p): // a host with several addresses may reply from another than the one asked
 		n.challenge(p, r, probe{Opening: true})
 	}
@@ -146,13 +146,14 @@ func (n *Node) answer(p *peer, pr probe, r path, size int) {
 	}
 }
 
-// proves takes an answer by r, to a challenge made at some time, for proof of where p is. It returns false if the address has changed hands since.
-func (n *Node) proves(p *peer, r path, at time.Duration) bool {
+// proves takes an answer by r for proof of where p is. It returns false if the address has changed hands since.
+func (n *Node) proves(p *peer, r path, pr probe) bool {
 	if r.direct() {
-		if owner := n.owners[r.Hop]; owner != nil && owner != p && owner.confirmed > at {
+		if owner := n.owners[r.Hop]; owner != nil && owner != p && owner.confirmed > pr.Answer.At {
 			return false
 		}
 		n.prove(p, r.Hop)
+		n.noteTranslation(p, r, pr.Seen)
 	}
 	return true
 }
@@ -161,7 +162,7 @@ func (n *Node) proves(p *peer, r path, at time.Duration) bool {
 // Hearing the same proof again changes nothing.
 func (n *Node) answered(p *peer, r path, pr probe) {
 	at, was := pr.Answer.At, p.path
-	if !n.proves(p, r, at) {
+	if !n.proves(p, r, pr) {
 		return
 	}
 	if r.udp() {

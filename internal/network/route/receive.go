@@ -235,6 +235,12 @@ func (n *Node) receiveBeacon(body []byte, from path) {
 	if _, hailed := n.hails[from.Hop]; hailed {
 		n.hails[from.Hop] = new(b)
 	}
+	if n.translated[from.Hop] { // its sender is no neighbour
+		if b.Ask == lan.AskAddress {
+			n.sendWhole(from.Hop, n.site.Beacon(lan.AskNobody, 0))
+		}
+		return
+	}
 	if reply, ok := n.site.Hear(n.now, n.view, b, from.Addr); ok {
 		n.sendWhole(from.Hop, reply)
 	}

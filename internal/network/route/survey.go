@@ -169,9 +169,10 @@ func (s *survey) rival(r path) *rival {
 	return added
 }
 
-// timed takes the answer to a survey's probe that was made at some time. Hearing it again changes nothing.
-func (n *Node) timed(p *peer, by path, at time.Duration) {
-	if p.survey == nil || at < p.survey.began || !n.proves(p, by, at) {
+// timed takes the answer to a survey's probe. Hearing it again changes nothing.
+func (n *Node) timed(p *peer, by path, pr probe) {
+	at := pr.Answer.At
+	if p.survey == nil || at < p.survey.began || !n.proves(p, by, pr) {
 		return
 	}
 	r := p.survey.rival(by)
