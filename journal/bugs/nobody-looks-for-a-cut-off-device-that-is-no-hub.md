@@ -1,11 +1,8 @@
-# Nobody looks for a cut-off device that is no hub (open)
+# Nobody looked for a cut-off device with no endpoint
 
-**Found by** the simulator, which counts such routes as `hidden`: a device with a public address reaches no hub and has no tunnel in use, while some ordinary member could call it. It does not hear of a removal until one does.
-
-**Considered.** The caller may be any member, and behind a NAT, so the calls must come from all of them. They cannot tell such a device from one that is switched off, and with IPv6 most devices have a public address.
-A site of 70 has room in its NAT for calls to 28 silent devices. The co-op has 9,800 members, of which thousands are off at night: with 1,000, each site would hold 70,000 entries and send 1.7 Mbit/s.
-Calling only after a new order costs the same entries, and misses a way that opens later. So no rate does it.
-
-**What limits it.** The first packet of any honest tunnel brings the order within seconds, and the lease ends it.
-
-**Test.** `TestKnownIssueNobodyLooksForACutOffDeviceThatIsNoHub`.
+- **Found by** the simulator, which counts such routes as `hidden`.
+- **How it showed.** A device with a public address reached no hub and had no tunnel in use, while some ordinary member could call it. It did not hear of a removal until one did.
+- **Cause.** Only members with an `--endpoint` counted as [servers](server-that-a-member-can-call-misses-a-removal.md).
+- **Rejected.** Calling every silent device that has a public address. With IPv6 most have one, and thousands are off at night: with 1,000, each site would hold 70,000 entries in its NAT and send 1.7 Mbit/s.
+- **Fix.** A member that [has really been called](firewalled-gateway-takes-itself-for-a-hub.md) at a public IPv4 address is a server too. Such members may be laptops that are off, so a hub names only the four that fell silent last. Without that limit, 47 of them kept a server with an endpoint from being sought.
+- **Test.** `TestAMemberThatHasBeenCalledIsAServer` in `internal/network/route`, and `TestLaptopsThatAreOffDoNotCrowdOutAServer` in `internal/network/overlay`.

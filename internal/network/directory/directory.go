@@ -55,8 +55,10 @@ type Surroundings struct {
 	Hubs []wire.Key
 	// Uplinks holds Location.Uplink for those hubs that give it.
 	Uplinks map[wire.Key]Kbits
-	// Servers lists, in order, the other members that anyone can reach at a fixed address. Only a hub is told, of those whose records it holds.
+	// Servers lists, in order, the other members that anyone can reach. Only a hub is told, of those whose records it holds.
 	Servers []wire.Key
+	// Unadvertised lists those of them that gave no endpoint. Many may be laptops that are switched off.
+	Unadvertised []wire.Key
 	// FormerHubs lists, in order, the members that this device has known as hubs, and that are vouchers no longer.
 	FormerHubs []wire.Key
 	// Unrecorded lists those of them that it knows only from its invitation, and so cannot tell others of.
@@ -295,7 +297,16 @@ func (d *Directory) Servers() []wire.Key {
 
 func (d *Directory) isServer(key wire.Key) bool {
 	l := d.Location(key)
-	return l != nil && l.Open && len(l.Advertised) > 0 && !d.vouches(key)
+	if l == nil || !l.Open || d.vouches(key) {
+		return false
+	}
+	// One with no endpoint counts if it links to hubs itself. The rest of its LAN hears through such borders, and a whole public LAN would cost too much.
+	return len(l.Advertised)+len(l.Homes) > 0
+}
+
+// Unadvertised is Surroundings.Unadvertised, given the servers.
+func (d *Directory) Unadvertised(servers []wire.Key) []wire.Key {
+	return lists.Filter(servers, func(key wire.Key) bool { return len(d.Location(key).Advertised) == 0 })
 }
 
 // Uplinks is Surroundings.Uplinks.

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type own struct {
 	reachedBy wire.Key
 	// published has an entry for each voucher that should hold record.
 	published map[wire.Key]*publication
+	// called is only kept, for the cache.
+	called []netip.Addr
 }
 
 type publication struct {

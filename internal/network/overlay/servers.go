@@ -11,12 +11,15 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// A server is a member with a fixed public address that is no voucher. One that reaches no hub cannot open any site's NAT, so the
+// A server is a member that anyone can reach, and no voucher. One that reaches no hub cannot open any site's NAT, so the
 // sites must call it. Its hubs check it until it shows their digest. If it does not answer they name it in a Seek, which
 // falls on every link, and each device checks it until the two agree. Its lease ends the need, so it is named for that long.
 
 // maxSought is how many servers one datagram names, and how many a device looks for on one source's word.
 const maxSought = 24
+
+// maxUnadvertised is how many servers with no endpoint a hub names. They may be laptops that are off, and each costs every site.
+const maxUnadvertised = 4
 
 // seeking is how a device stands to the servers.
 type seeking struct {
@@ -58,7 +61,7 @@ func (n *Node) mindServers() {
 	differing := lists.Filter(n.around.Servers, func(key wire.Key) bool { return !agreed[key] && n.view.Known(key) })
 	if n.due(s.nameAt) {
 		s.nameAt = pace.Never
-		n.seek(n.view.Self, lists.Filter(differing, n.mayBeLeased))
+		n.seek(n.view.Self, n.worthSeeking(differing))
 	}
 	gap := timing.Pass
 	if s.askedOn != n.digest() {
@@ -87,6 +90,14 @@ func (n *Node) knockAtServers() {
 		key := s.knocks[0].server
 		n.send(key, n.report(Ask, key, 0), Knock)
 	}
+}
+
+// worthSeeking picks the servers to name. Of those with no endpoint it takes the last to fall silent.
+func (n *Node) worthSeeking(differing []wire.Key) []wire.Key {
+	silent := lists.Filter(differing, n.mayBeLeased)
+	rest := lists.Among(silent, n.around.Unadvertised)
+	slices.SortStableFunc(rest, func(a, b wire.Key) int { return cmp.Compare(n.seeking.unheard[b], n.seeking.unheard[a]) })
+	return lists.Without(silent, rest[min(len(rest), maxUnadvertised):])
 }
 
 // mayBeLeased reports whether a server is silent, and has been for less than a lease.

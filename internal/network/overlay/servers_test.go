@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,44 @@ func TestAServerThatItsHubHearsOnlyThroughRelaysIsStillSoughtAfterALease(t *test
 		return from == server && to != laptop || to == server && from != laptop
 	}
 	w.wantBarred(w.sites[1][0].sign(), Promise)
+}
+
+// No hub knows that the device can be called, and only one laptop can reach it.
+func TestADeviceThatIsNoServerHearsOnceItUsesATunnel(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4, 1, 1, 1, 1, 5, 1)
+	laptop, server := w.plain(4), w.sites[5][0]
+	w.drops = func(from, to *device, _ Send) bool {
+		return from == server && to != laptop || to == server && from != laptop
+	}
+	order := w.sites[0][0].sign()
+	w.pass(2 * Promise)
+	laptop.keepTunnels(server)
+	w.wantBarred(order, 5*time.Second)
+}
+
+func TestLaptopsThatAreOffDoNotCrowdOutAServer(t *testing.T) {
+	t.Parallel()
+	const first = 5
+	w := newWorld(t, append([]int{1, 1, 1, 1, 5}, slices.Repeat([]int{1}, 2*maxSought)...)...)
+	servers := sortedKeys(slices.Concat(w.sites[first:]...))
+	server, laptops := w.byKey[servers[len(servers)-1]], servers[:len(servers)-1]
+	var problems []error
+	if w.roster, problems = w.roster.Apply(roster.Change{DropVouchers: servers, Lease: serversLease}); len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	w.startAll(func(d *device) Surroundings {
+		s := w.around(d, firstN(4))
+		if d.site == 0 {
+			s.Servers, s.Unadvertised = servers, laptops
+		}
+		return s
+	})
+	for _, key := range laptops {
+		w.byKey[key].off = true
+	}
+	w.drops = func(from, to *device, _ Send) bool {
+		return (from == server || to == server) && from.site != 4 && to.site != 4
+	}
+	w.wantBarred(w.sites[1][0].sign(), Promise, server)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/network/directory"
@@ -28,6 +29,9 @@ func (n *Node) SetPrefixes(now time.Duration, prefixes []netip.Prefix) {
 	old := n.site.Prefixes
 	prefixes = slices.DeleteFunc(slices.Clone(prefixes), func(p netip.Prefix) bool { return n.meshAddr(p.Addr()) })
 	n.site.Prefixes = prefixes
+	if !n.advertises(isNotPrivate) {
+		n.self.called.SetAddrs(n.now, lists.Map(prefixes, netip.Prefix.Addr))
+	}
 	switch {
 	case slices.ContainsFunc(old, func(p netip.Prefix) bool { return !slices.Contains(prefixes, p) }):
 		n.Moved(now)

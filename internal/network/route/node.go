@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/lan"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route/called"
 	"qmesh/internal/network/timing"
 )
 
@@ -72,6 +73,7 @@ func New(cfg Config, now time.Duration) *Node {
 		limits: newLimits(cfg.Rand.Uint64()), callers: newCallers(), started: epoch + now, deadline: epoch + now,
 	}
 	n.dir, n.cfg.Saved = directory.New(cfg.Config, n.site, n.now, n.view), nil
+	n.self.called = called.New(n.dir.Called(), len(cfg.Saved) == 0)
 	return n
 }
 
@@ -102,6 +104,7 @@ func (n *Node) Flush() Effects {
 		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
 	}
 	n.keepToBudgets()
+	n.noteContacts()
 	out := n.out
 	n.out, n.changed = Effects{}, nil
 	return out
@@ -201,6 +204,7 @@ func (n *Node) chores() {
 	n.countCrowd()
 	n.forgetCallers()
 	n.describe()
+	n.askForCall()
 	if own := n.findOwnWayOut(); own != n.self.ownWayOut {
 		n.self.ownWayOut, n.out.Changed = own, true
 	}
@@ -247,10 +251,11 @@ func (n *Node) At(now time.Duration) *Node { n.begin(now); return n }
 
 // Surroundings says what links can be chosen from. Nearby includes strangers, and no barred key.
 func (n *Node) Surroundings() directory.Surroundings {
+	servers := n.dir.Servers()
 	return directory.Surroundings{
 		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), LANs: n.site.LANs(n.view),
 		Hubs: n.hubs(), Uplinks: n.dir.Uplinks(), FormerHubs: n.dir.FormerHubs(), Unrecorded: n.dir.Unrecorded(),
-		Servers: n.dir.Servers(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
+		Servers: servers, Unadvertised: n.dir.Unadvertised(servers), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
 	}
 }
 

@@ -153,6 +153,7 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 		return
 	}
 	n.noteCaller(p, from)
+	n.noteCall(from)
 	if from.udp() && !n.shuns(p) { // UDP has won any race
 		p.heardByUDP = n.now
 		n.hangUpAll(func(d *dial) bool {

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/lan"
+	"qmesh/internal/network/route/called"
 	"qmesh/internal/network/timing"
 )
 
@@ -18,6 +19,7 @@ const maxLocal = 6
 // self is how others can reach this device.
 type self struct {
 	open, ownWayOut bool
+	called          called.Proof
 	// homes and borders are those of its record.
 	homes, borders []wire.Key
 	// displaceAt is when borders gives up one that is no longer on offer, or 0.
@@ -145,16 +147,4 @@ func (n *Node) localAddrs() (addrs []netip.AddrPort) {
 		}
 	}
 	return addrs
-}
-
-// isOpen guesses whether anyone can reach this device unasked. An IPv6 address says nothing,
-// since most have a firewall in front. A private endpoint is believed until a NAT shows.
-func (n *Node) isOpen() bool {
-	seen := n.self.seen4
-	public := seen.Port() == n.cfg.Listen.Port() && n.site.Own(seen.Addr()) && !seen.Addr().IsPrivate()
-	return n.loopback || public || slices.ContainsFunc(n.cfg.Advertise, func(s string) bool {
-		e, _ := directory.ParseEndpoint(s) // the caller has checked it
-		ip, _ := netip.ParseAddr(e.Host)
-		return !ip.IsPrivate() || !seen.IsValid() || seen.Addr() == ip
-	})
 }

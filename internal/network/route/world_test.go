@@ -55,6 +55,8 @@ type device struct {
 	// deaf says which packets it loses, and may be nil. dials counts the connections that it has asked for.
 	deaf  func(route.Hop, packet.Packet) bool
 	dials int
+	// saved is its last cache.
+	saved []byte
 	// signed counts its records.
 	signed int
 	// conns holds its TCP connections, at one less than their numbers.
@@ -162,6 +164,9 @@ func (d *device) take(from route.Hop, pkt packet.Packet) {
 func (d *device) flush() {
 	out := d.Flush()
 	d.sent = append(d.sent, out.Sends...)
+	if out.Save != nil {
+		d.saved = out.Save
+	}
 	for _, s := range out.Sends {
 		if s.Hop.Stream == 0 {
 			d.host.Send(s.Hop.Addr, s.Packet, s.Packet.Size())

@@ -22,8 +22,13 @@ type datagram struct{ packet.Packet }
 func (p *datagram) Purpose() Purpose { return purposeOfPacket(&p.Packet) }
 
 func describe(m overlay.Message) string {
-	if m.Order != nil {
+	switch m.Kind {
+	case overlay.Offer:
 		return "an order"
+	case overlay.Seek:
+		return fmt.Sprint("seek of ", len(m.Servers))
+	case overlay.Closed:
+		return fmt.Sprintf("closed %x", m.ClosedHubs)
 	}
 	return fmt.Sprintf("%s flags %05b digest %x", [...]string{overlay.Have: "have", overlay.Want: "want", overlay.Ask: "ask", overlay.Answer: "answer"}[m.Kind], m.Flags, m.Digest>>47&0xff)
 }
