@@ -3,6 +3,8 @@ package overlay
 import (
 	"time"
 
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/search"
 	"qmesh/internal/network/timing"
 )
 
@@ -29,26 +31,26 @@ type Case struct {
 // network, if no packet is lost. A hub that holds the order must then be open to the device's site, by UDP
 // or TCP. If it is not among the first that they ask, add timing.FirstPass to a case that is not Split.
 func Bound(c Case) time.Duration {
-	timeout := timing.RTT(c.RTT).Timeout()
+	timeout, crowd := timing.RTT(c.RTT).Timeout(), search.Crowd{Neighbours: c.Neighbours, Hubs: c.Hubs}
 	// A TLS connection and its check, the order, and its way over a LAN.
 	fetch := 6*c.RTT + timing.AfterOrder + timing.Prompt
 	// A hub misses a link and asks all the others. Then it names the silent ones, and a border tries each.
-	notice := timing.IdleCheck + 2*(silentAfter*timeout+timing.FirstPass) + time.Second
+	notice := timing.IdleCheck + 2*(peers.SilentAfter*timeout+timing.FirstPass) + time.Second
 	if c.Noticed {
 		notice = 0
 	}
-	if c.OnlyTCP && crowded(c.Neighbours, c.Hubs) { // a knock follows an unanswered look
+	if c.OnlyTCP && crowd.Large() { // a knock follows an unanswered look
 		fetch += timeout
 	}
 	switch {
 	case !c.Split && c.Busy:
-		return timing.BusyCheck + lateAfter*timeout + fetch
+		return timing.BusyCheck + peers.LateAfter*timeout + fetch
 	case !c.Split:
-		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
-	case crowded(c.Neighbours, c.Hubs) && roomy(c.Neighbours, c.Hubs):
+		return timing.IdleCheck + timing.Round + peers.SilentAfter*timeout + fetch
+	case crowd.Large() && crowd.Roomy():
 		return max(notice+timing.CrowdPass, timing.Pass+timing.CrowdPass) + fetch
-	case crowded(c.Neighbours, c.Hubs):
-		return notice + time.Duration(c.Hubs)*crowdGap(c.Neighbours) + fetch
+	case crowd.Large():
+		return notice + time.Duration(c.Hubs)*crowd.Turn() + fetch
 	}
-	return max(notice+timing.FirstPass, timing.Pass+silentAfter*timeout) + fetch
+	return max(notice+timing.FirstPass, timing.Pass+peers.SilentAfter*timeout) + fetch
 }

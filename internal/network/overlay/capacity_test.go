@@ -47,7 +47,7 @@ func TestCallersFollowTheHubsUplinks(t *testing.T) {
 	}
 	d := w.devices[20]
 	named := w.devices[5].key
-	if hubs := d.told.ForReplica(d.around, []wire.Key{named}).Duty.Hubs; hubs[0] != named || hubs[1] != w.devices[1].key || hubs[11] != w.devices[0].key {
+	if hubs := d.told.ForReplica(d.ev.Around, []wire.Key{named}).Duty.Hubs; hubs[0] != named || hubs[1] != w.devices[1].key || hubs[11] != w.devices[0].key {
 		t.Error("duties do not go to the named hub, then to the wide one, and last to the thin one")
 	}
 }
@@ -58,7 +58,7 @@ func TestAFullHubSendsCallersElsewhereAndCutsNobodyOff(t *testing.T) {
 	for _, full := range []int{1, hubs} {
 		w := roaming(t, hubs, 200, 0, func(d *device, _ *Surroundings) {
 			if d.site < full {
-				d.cfg.MostCallers = room
+				d.callers.Most = room
 			}
 		})
 		if callers := len(w.devices[0].told.Followers); full == 1 && callers > room+hubs {
@@ -79,7 +79,7 @@ func TestTheRoamersOfALargeMeshShareTheirLooksAtASilentHub(t *testing.T) {
 	dead.off = true
 	w.pass(time.Minute)
 	const rounds = 2
-	looks := w.count(rounds*members*timing.MemberLook, func(from, to *device, _ Send) bool { return to == dead && !from.voucher })
+	looks := w.count(rounds*members*timing.MemberLook, func(from, to *device, _ Send) bool { return to == dead && !from.place.Voucher })
 	if looks < roamers || looks > (rounds+1)*roamers {
 		t.Errorf("%d roamers looked %d times in %d rounds", roamers, looks, rounds)
 	}

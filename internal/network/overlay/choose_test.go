@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/timing"
 )
 
@@ -16,7 +17,7 @@ import (
 func (w *world) reach(from *device, passes func(*device) bool) map[*device]bool {
 	seen := map[*device]bool{from: true}
 	for queue := []*device{from}; len(queue) > 0; queue = queue[1:] {
-		for _, key := range keysOf(queue[0].peers, queue[0].tells) {
+		for _, key := range peers.Keys(queue[0].peers.All(), queue[0].tells) {
 			d := w.byKey[key]
 			if !seen[d] && passes(d) {
 				queue = append(queue, d)
@@ -28,7 +29,7 @@ func (w *world) reach(from *device, passes func(*device) bool) map[*device]bool 
 }
 
 // tells reports whether d passes orders to a peer, and is heard.
-func (d *device) tells(p *peer) bool { return d.neighbour(p) && !d.w.byKey[p.key].off }
+func (d *device) tells(p *peers.Peer) bool { return d.peers.Neighbour(p) && !d.w.byKey[p.Key].off }
 
 func (d *device) isGateway() bool { return d == d.w.sites[d.site][0] }
 
@@ -201,7 +202,7 @@ func TestADeviceThatHearsOfNoBorderBecomesOne(t *testing.T) {
 	}
 	w.drops = crossing(4)
 	w.pass(Promise)
-	if survey(unheard); d.border {
+	if survey(unheard); d.place.Border {
 		t.Error("it is a border in a lost site, where none claims to be")
 	}
 }

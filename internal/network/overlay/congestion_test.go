@@ -7,6 +7,8 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/load"
 	"qmesh/internal/network/timing"
 )
 
@@ -40,17 +42,17 @@ func TestCallersKeepToACongestedHubsBudgetUntilItEases(t *testing.T) {
 	w, hub := impair(t, 200*time.Millisecond, true)
 	w.pass(20 * time.Second)
 	warned := func(d *device) bool { return d.told.Budgets[hub.key] > 0 }
-	if hub.told.Budgets[hub.key] != worstCongestion.budget() || !slices.ContainsFunc(w.devices[4:], warned) {
+	if hub.told.Budgets[hub.key] != datagram.WorstCongestion.Budget() || !slices.ContainsFunc(w.devices[4:], warned) {
 		t.Fatalf("the hub has the budgets %v, or no caller knows", hub.told.Budgets)
 	}
 	dials := func(from, to *device, s Send) bool {
-		return to == hub && s.Way == Wide && from.byKey[hub.key].level >= tight
+		return to == hub && s.Way == Wide && from.reports.Level(from.peers.Find(hub.key)) >= datagram.Tight
 	}
 	if n := w.count(20*time.Second, dials); n > 0 {
 		t.Errorf("callers that knew tried it %d times by TCP", n)
 	}
 	w.queues, w.drops = nil, nil
-	if w.pass(time.Duration(worstCongestion)*2*easeAfter + 2*gaugeFor); slices.ContainsFunc(w.devices, warned) {
+	if w.pass(time.Duration(datagram.WorstCongestion)*2*load.EaseAfter + 2*load.GaugeFor); slices.ContainsFunc(w.devices, warned) {
 		t.Error("a budget has outlasted the congestion")
 	}
 }
@@ -68,7 +70,7 @@ func TestEveryCheckSetsTheTopFlag(t *testing.T) {
 func TestAHubThatKnowsItsUplinkIsWideSetsNoBudget(t *testing.T) {
 	t.Parallel()
 	w, hub := impair(t, 200*time.Millisecond, true)
-	hub.around.Uplinks = map[wire.Key]directory.Kbits{hub.key: 100_000}
+	hub.ev.Around.Uplinks = map[wire.Key]directory.Kbits{hub.key: 100_000}
 	if w.pass(20 * time.Second); len(hub.told.Budgets) > 0 {
 		t.Errorf("it has the budgets %v", hub.told.Budgets)
 	}

@@ -9,6 +9,8 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay/partners"
+	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/timing"
 )
 
@@ -37,7 +39,7 @@ func TestAnOrderCrossesOneTunnelOfMany(t *testing.T) {
 	for range 3 {
 		w.wantBarred(w.sites[25][1].sign(), timing.Consult/2+5*time.Second, w.sites[30]...)
 	}
-	fromServer := func(from, to *device, _ Send) bool { return from == a && to.site != a.site && !a.isHub[to.key] }
+	fromServer := func(from, to *device, _ Send) bool { return from == a && to.site != a.site && !a.hubs.Has(to.key) }
 	if n, most := w.count(time.Minute, fromServer), len(users)*int(2*time.Minute/timing.Consult+1); n > most {
 		t.Errorf("a server sent %d datagrams in a minute, want at most %d", n, most)
 	}
@@ -140,7 +142,7 @@ func TestNewVouchersFindTheHubsThatAReseatPassedOver(t *testing.T) {
 		d.do(func(now time.Duration) { d.Survey(now, w.around(d, firstN(6))) })
 	}
 	w.pass(timing.Linger + time.Minute)
-	if p := w.byKey[seated[0]].byKey[old[0]]; p != nil && p.role != unwanted {
+	if p := w.byKey[seated[0]].peers.Find(old[0]); p != nil && p.Role != peers.Unwanted {
 		t.Error("the visit has not ended")
 	}
 }
@@ -252,7 +254,7 @@ func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
 	}
 	chain[0].sign()
 	toUsers := func(from, to *device, _ Send) bool { return from == chain[0] && to.site > len(chain) }
-	if n := w.count(time.Second, toUsers); n > mostConsults {
+	if n := w.count(time.Second, toUsers); n > partners.MostChecks {
 		t.Errorf("it sent %d checks in a second", n)
 	}
 }

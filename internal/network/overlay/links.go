@@ -3,11 +3,19 @@ package overlay
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/network/directory"
+	"qmesh/internal/network/overlay/choice"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/place"
+	"qmesh/internal/network/overlay/standing"
+	"qmesh/internal/network/timing"
 )
 
 // Links is whom a device has chosen to turn to.
@@ -21,38 +29,95 @@ type Links struct {
 
 // ForReplica returns what the replica is to know of a device's place. named lists the hubs that the admins chose for duties.
 func (l Links) ForReplica(around Surroundings, named []wire.Key) lease.Surroundings {
-	hubs := lists.Without(around.Hubs, l.Silent)
-	slices.SortFunc(hubs, wire.Key.Compare)
+	answering := lists.Without(around.Hubs, l.Silent)
+	slices.SortFunc(answering, wire.Key.Compare)
 	nearby := around.Nearby
-	if slices.ContainsFunc(l.Silent, func(key wire.Key) bool { return among(nearby, key) }) {
+	if slices.ContainsFunc(l.Silent, func(key wire.Key) bool { return event.Among(nearby, key) }) {
 		nearby = lists.Without(nearby, l.Silent)
 	}
 	return lease.Surroundings{
-		Sources: l.Sources, Followers: l.Followers, Hubs: hubs, Duty: duty(hubs, named, around.Uplinks), Tier: l.Tier, Above: l.Above, Congested: l.Congested,
+		Sources: l.Sources, Followers: l.Followers, Hubs: answering, Duty: hubs.Duty(answering, named, around.Uplinks),
+		Tier: l.Tier, Above: l.Above, Congested: l.Congested,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
 	}
 }
 
-// tellLinks passes a change of links on to the routes and the replica.
-func (n *Node) tellLinks() {
-	answering := func(r role) []wire.Key {
-		return keysOf(n.peers, func(p *peer) bool { return p.role == r && p.answering() && !p.bridge })
+// choose has the choice made if it is due, and passes a change of links on to the routes and the replica.
+func (n *Node) choose() {
+	v, at, noGateway := n.judge.Verdict(), n.place, n.place.NoGateway
+	if !n.chooser.Choose(choice.Needs{Lost: v.Lost, Enlisted: v.Alarm == standing.Enlisted, StrandedAt: v.StrandedAt}) {
+		return
 	}
-	l := Links{Tier: n.tier, Above: n.keysAbove(), Congested: n.congested(), Links: directory.Links{
-		Sources:   slices.Concat(answering(standby), keysOf(n.sources, (*peer).answering), answering(guest)),
-		Followers: keysOf(n.peers, n.follows),
-		Silent:    keysOf(n.peers, n.missed),
-		Border:    n.border || slices.ContainsFunc(n.far, (*peer).linked),
-		Budgets:   n.budgets(),
-	}}
-	if !reflect.DeepEqual(l, n.told) {
+	if tiersBelow := !at.Voucher && len(at.Members) >= place.TopTier; tiersBelow && at.NoGateway != noGateway {
+		n.judge.Announce()
+	}
+	n.names.Mark()
+	if n.hubs.HasSelf() {
+		n.callers.Recount()
+	}
+	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Links: n.chooser.Links()}
+	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
 	}
 }
 
-// missed reports whether a peer that this device has a use for is silent.
-func (n *Node) missed(p *peer) bool {
-	wanted := p.role != unwanted || n.hub() && n.isHub[p.key]
-	return p.role == passedOver || p.silent && wanted
+// LinkUp reports a new link, which replaces any other to that peer.
+func (n *Node) LinkUp(now time.Duration, key wire.Key, dialled bool) {
+	n.begin(now)
+	p, link := n.peers.Get(key), peers.Inbound
+	if dialled {
+		link = peers.Outbound
+	}
+	p.SetLink(now, link)
+	n.hear(p)
+	n.review.Rechoose()
+}
+
+// LinkDown reports that a link has ended, or that a dial has failed and left none.
+func (n *Node) LinkDown(now time.Duration, key wire.Key) {
+	n.begin(now)
+	if p := n.peers.Find(key); p != nil && p.Link() != peers.Unlinked {
+		n.unlink(p)
+	}
+}
+
+// Heard reports a message on the peer's link.
+func (n *Node) Heard(now time.Duration, key wire.Key) {
+	n.begin(now)
+	if p := n.peers.Find(key); p != nil {
+		n.hear(p)
+	}
+}
+
+// Invite links to a peer for a while, whether or not it is a known member.
+func (n *Node) Invite(now time.Duration, key wire.Key) {
+	n.begin(now)
+	p := n.peers.Get(key)
+	n.chooser.Guests.Visit(p, timing.Linger)
+	n.peers.Prompt(p)
+}
+
+func (n *Node) tendLink(p *peers.Peer, enlisted bool) {
+	switch {
+	case n.linker.ShouldHangUp(p):
+		n.hangUp(p)
+	case n.linker.TakeDial(p, enlisted):
+		p.SetLink(n.ev.Now, peers.Dialling)
+		n.out.Dial = append(n.out.Dial, p.Key)
+	}
+}
+
+func (n *Node) hangUp(p *peers.Peer) {
+	n.out.HangUp = append(n.out.HangUp, p.Key)
+	n.unlink(p)
+}
+
+func (n *Node) unlink(p *peers.Peer) {
+	n.linker.Unlinking(p)
+	p.SetLink(n.ev.Now, peers.Unlinked)
+	if p.Role >= peers.Guest && !p.Silent() { // it is asked before it is dialled again
+		n.ask(p, Direct)
+	}
+	n.review.Rechoose()
 }

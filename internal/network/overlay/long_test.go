@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/orders"
 	"qmesh/internal/network/timing"
 )
 
@@ -12,7 +13,7 @@ import (
 func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 	w := settled(t, 1, 1, 1)
 	hub, gateway := w.sites[0][0], w.sites[1][0]
-	for i := range 2 * manyKeys {
+	for i := range 2 * orders.ManyKeys {
 		hub.barredAt[wire.Key(wire.Digest("order/1", i))] = w.Now()
 	}
 	offers := 0
@@ -23,7 +24,7 @@ func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 		}
 		return offer
 	}
-	ask := Message{Kind: Ask, Flags: Source, Digest: gateway.digest()}
+	ask := Message{Kind: Ask, Flags: Source, Digest: gateway.held.Digest()}
 	hub.sign()
 	for range 3 * timing.FirstPass / timing.Round {
 		hub.do(func(now time.Duration) { hub.Receive(now, gateway.key, ask) })

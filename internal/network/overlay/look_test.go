@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -179,7 +180,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	type pair struct{ from, to *device }
 	last := map[pair]time.Duration{}
 	needed := func(from, to *device, s Send) bool {
-		if from.border || !to.off || to.site >= 14 || s.Way != Direct {
+		if from.place.Border || !to.off || to.site >= 14 || s.Way != Direct {
 			return false
 		}
 		at, tried := last[pair{from, to}]
@@ -195,7 +196,9 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	if want := (70 - 1 - borders) * 2; len(last) != want {
 		t.Errorf("%d pairs of a laptop and a dead hub were tried, want %d", len(last), want)
 	}
-	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.footing != served || d.lost) }); i >= 0 {
+	if i := slices.IndexFunc(w.devices, func(d *device) bool {
+		return !d.off && (d.judge.Verdict().Footing != standing.Served || d.judge.Verdict().Lost)
+	}); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
 	}
 }
@@ -209,7 +212,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	if n := w.count(while, butForKnocks(looksFrom(20))); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
-	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.lost != inRegion(d) }); i >= 0 {
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.judge.Verdict().Lost != inRegion(d) }); i >= 0 {
 		t.Errorf("%s is wrong about being lost", w.devices[i].name)
 	}
 }
@@ -219,7 +222,7 @@ func TestAGatewayThatAloneIsLostSendsOnlyAFewLooking(t *testing.T) {
 	gateway := w.sites[20][0]
 	w.drops = func(from, to *device, _ Send) bool { return from.site != to.site && (from == gateway || to == gateway) }
 	w.pass(2 * time.Minute)
-	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from != gateway && looksFrom(20)(from, to, s) }); !gateway.lost || n > 0 {
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from != gateway && looksFrom(20)(from, to, s) }); !gateway.judge.Verdict().Lost || n > 0 {
 		t.Errorf("its LAN still sends %d datagrams a minute off site", n)
 	}
 	if n := len(linksOffSite(w.sites[20]...)); n > 9 {
@@ -306,7 +309,7 @@ func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
 func TestHintsCountOnlyFromAHubOrFromMostOfADevicesNeighbours(t *testing.T) {
 	w := coOp(t)
 	w.forge = func(from *device, m *Message) {
-		if m.Kind == Answer && (!from.isGateway() && from.rank == 0 || from.isGateway() && from.site >= 14) {
+		if m.Kind == Answer && (!from.isGateway() && from.place.Rank == 0 || from.isGateway() && from.site >= 14) {
 			m.Silent = bytes.Repeat([]byte{0xff}, 5)
 		}
 	}
@@ -438,7 +441,7 @@ func TestAVeryLargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
 	w := largeMesh(t, members)
 	hub := w.sites[3][0]
 	hub.off = true
-	ordinary := func(from, to *device, _ Send) bool { return to == hub && !from.border }
+	ordinary := func(from, to *device, _ Send) bool { return to == hub && !from.place.Border }
 	if n, most := w.count(while, ordinary)*members/len(w.devices), 500*int(while/time.Second); n < most/2 || n > most {
 		t.Errorf("all the members would ask it %d times, want up to %d", n, most)
 	}
@@ -469,7 +472,7 @@ func TestOneBorderThatSaysAllIsWellDoesNotKeepItsSiteFromLooking(t *testing.T) {
 	w := settled(t, 6, 1, 1, 1, 1, 1, 1, 5)
 	laptop := w.plain(6)
 	w.forge = func(from *device, m *Message) {
-		if from.site == 6 && !from.isGateway() && from.rank == 0 {
+		if from.site == 6 && !from.isGateway() && from.place.Rank == 0 {
 			m.Flags, m.Silent = m.Flags&^(Lost|Lacking), nil
 		}
 	}
@@ -506,7 +509,7 @@ func TestALargeSiteThatIsNotLostTriesEachOfManyDeadHubsOnceInAPass(t *testing.T)
 		site[0].off = true
 	}
 	w.pass(2 * time.Minute)
-	ordinary := func(from, to *device, s Send) bool { return !from.border && looksFrom(20)(from, to, s) }
+	ordinary := func(from, to *device, s Send) bool { return !from.place.Border && looksFrom(20)(from, to, s) }
 	if n, most := w.count(time.Minute, butForKnocks(ordinary)), int(70*5*(time.Minute/timing.Pass+1)); n == 0 || n > most {
 		t.Errorf("it sent %d datagrams, want 1 to %d", n, most)
 	}
@@ -519,7 +522,7 @@ func TestOnlyBordersLookForAHubThatAnswersThem(t *testing.T) {
 		return (from.site == 3) != (to.site == 3) && from.site != 20 && to.site != 20
 	}
 	w.wantBarred(w.sites[30][1].sign(), Promise)
-	ordinary := func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 && !from.border }
+	ordinary := func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 && !from.place.Border }
 	if n := w.count(5*time.Minute, ordinary); n > 0 {
 		t.Errorf("the site's other devices sent %d datagrams", n)
 	}
@@ -530,11 +533,11 @@ func TestLyingHubsDoNotKeepALaptopFromAHubThatOnlyItCanReach(t *testing.T) {
 	w := coOp(t)
 	laptop, liars := w.plain(20), map[*device]bool{}
 	for _, d := range w.sites[20][1:] {
-		if d.border && d.rank > 0 {
+		if d.place.Border && d.place.Rank > 0 {
 			liars[linksOffSite(d)[0]] = true
 		}
 	}
-	if len(liars) != laptop.m()-1 {
+	if len(liars) != laptop.ev.M()-1 {
 		t.Fatalf("%d liars", len(liars))
 	}
 	w.forge = func(from *device, m *Message) {
@@ -580,7 +583,7 @@ func TestAHubThatAnswersByUDPIsNotDialledByALostSite(t *testing.T) {
 	w.drops = func(from, to *device, _ Send) bool {
 		return (from.site == 5 || from == hub) != (to.site == 5 || to == hub)
 	}
-	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return to == hub && !from.border && s.Way == Wide }); n > 70/5 {
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return to == hub && !from.place.Border && s.Way == Wide }); n > 70/5 {
 		t.Errorf("it was dialled %d times", n)
 	}
 }
@@ -589,7 +592,7 @@ func TestTheDevicesOfALostSiteBeginAtDifferentHubs(t *testing.T) {
 	w := settled(t, 5, 1, 1, 1, 1, 1, 70)
 	first, tries := map[*device]bool{}, map[*device]int{}
 	w.drops = func(from, to *device, _ Send) bool {
-		if from.site == 5 && to.site != 5 && from.search >= rescue && !first[from] {
+		if from.site == 5 && to.site != 5 && from.rescues() && !first[from] {
 			first[from] = true
 			tries[to]++
 		}
@@ -620,4 +623,10 @@ func TestNeighboursThatRestartDoNotEndASitesSilence(t *testing.T) {
 			t.Errorf("laptop %d has not heard for %v", i, unheard)
 		}
 	}
+}
+
+// rescues reports whether a device looks for hubs only for the sake of its site.
+func (d *device) rescues() bool {
+	v := d.judge.Verdict()
+	return v.Footing == standing.Served && v.Alarm == standing.Enlisted
 }

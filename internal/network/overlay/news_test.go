@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/timing"
 )
 
@@ -133,7 +134,7 @@ func TestOneWantDrawsEachOrderOnce(t *testing.T) {
 	gateway, d := w.sites[0][0], w.sites[0][1]
 	order := gateway.sign()
 	w.pass(time.Second)
-	gateway.Receive(w.Now(), d.key, Message{Kind: Want, Names: slices.Repeat([]Name{nameOf(order[:])}, maxNames)})
+	gateway.Receive(w.Now(), d.key, Message{Kind: Want, Names: slices.Repeat([]datagram.Name{datagram.NameOf(order[:])}, datagram.MaxNames)})
 	if sends := gateway.Drain().Sends; len(sends) != 1 {
 		t.Errorf("%d datagrams", len(sends))
 	}
@@ -143,7 +144,7 @@ func TestAStrangerIsToldNothing(t *testing.T) {
 	w := settled(t, 1, 2)
 	gateway, stranger := w.sites[0][0], wire.Key{1}
 	order := gateway.sign()
-	for _, m := range []Message{{Kind: Want, Names: []Name{nameOf(order[:])}}, {Kind: Ask, Nonce: 7, Digest: 1 << 63}} {
+	for _, m := range []Message{{Kind: Want, Names: []datagram.Name{datagram.NameOf(order[:])}}, {Kind: Ask, Nonce: 7, Digest: 1 << 63}} {
 		gateway.Receive(w.Now(), stranger, m)
 		gateway.Receive(w.Now(), order, m)
 	}
@@ -153,7 +154,7 @@ func TestAStrangerIsToldNothing(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for _, m := range []Message{{Kind: Offer, Order: []byte("x")}, {Kind: Have, Names: []Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
+	for _, m := range []Message{{Kind: Offer, Order: []byte("x")}, {Kind: Have, Names: []datagram.Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
 		if len(m.Encode()) != m.Size() {
 			f.Errorf("Size is wrong for %+v", m)
 		}

@@ -4,17 +4,43 @@
 // It does no I/O, reads no clock and starts no goroutine, so the simulator runs the same code
 // as the daemon. The caller makes one call at a time, and after each carries out what
 // [Node.Drain] returns. docs/design/links.md gives the rules.
+//
+// A Node only joins the parts, which are the packages below it. The first four hold facts that any part may read.
+//
+//	event     the time, the view and the outbox of one call
+//	peers     what has been asked and heard of each peer
+//	hubs      who the hubs are, and how a key ranks them
+//	place     the sources, the tier and the borders that were chosen
+//
+//	liveness  when a peer is checked, and when it is given up on
+//	choice    which peers are sources, and which links are made
+//	standing  whether the device is cut off, and which hubs are said to be silent
+//	search    how it looks for the hubs to which it has no link
+//	load      what a hub has room for
+//	orders    who is sent an order, at first and in a repair
+//	partners  how an order crosses the tunnels in use
+//	servers   how it reaches a server that has no hub
 package overlay
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
-	"qmesh/internal/network/directory"
+	"qmesh/internal/network/overlay/choice"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/liveness"
+	"qmesh/internal/network/overlay/load"
+	"qmesh/internal/network/overlay/orders"
+	"qmesh/internal/network/overlay/partners"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/place"
+	"qmesh/internal/network/overlay/search"
+	"qmesh/internal/network/overlay/servers"
+	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -26,31 +52,6 @@ type Config struct {
 	Rand     *rand.Rand
 	// MostCallers is 0 for the constant of that name.
 	MostCallers int
-}
-
-// Surroundings is what the layer below knows of other devices.
-type Surroundings = directory.Surroundings
-
-// A Way says how to deliver a datagram.
-type Way uint8
-
-// The ways.
-const (
-	// Routed is as any control traffic goes.
-	Routed Way = iota
-	// Direct is straight to the peer, and through no relay.
-	Direct
-	// Wide is Direct, to each of its addresses and by TCP too.
-	Wide
-	// Knock is by TCP alone, and gives up within a round trip or so unless a connection is taken.
-	Knock
-)
-
-// A Send is a datagram for a peer's Receive.
-type Send struct {
-	To      wire.Key
-	Message Message
-	Way     Way
 }
 
 // Effects is what the caller must do for a Node.
@@ -66,167 +67,196 @@ type Effects struct {
 
 // A Node is one device's part in the overlay. It is not safe for concurrent use.
 type Node struct {
-	cfg    Config
-	now    time.Duration
-	view   *view.View // of the call in progress
-	around Surroundings
-	out    Effects
+	view func() *view.View
+	out  Effects
+	// told is the last Effects.Links.
+	told Links
 
-	// peers is in key order, so that a simulation replays exactly.
-	peers []*peer
-	byKey map[wire.Key]*peer
+	ev     *event.Context
+	peers  *peers.Table
+	hubs   *hubs.List
+	place  *place.Place
+	review *place.Review
 
-	choice
-	standing
-	naming
-	looking
-	consulting
-	news
-	roll    roll
-	seeking seeking
-	uplink  gauge
-	// callers counts the followers that a hub has room for.
-	callers int
-	// nearRTT and farRTT stand in for the round trip to a peer that has not answered yet.
-	nearRTT, farRTT timing.RTT
-	// movedAt is when the device started or last moved, and busyUntil when checks go back to the idle pace.
-	movedAt, busyUntil time.Duration
+	liveness *liveness.Monitor
+	chooser  *choice.Chooser
+	linker   *choice.Linker
+	names    *standing.Names
+	judge    *standing.Judge
+	search   *search.Searcher
+	doors    *search.Doors
+	callers  *load.Callers
+	uplink   *load.Uplink
+	reports  *load.Reports
+	held     *orders.Held
+	pusher   *orders.Pusher
+	repairer *orders.Repairer
+	roll     *orders.Roll
+	partners *partners.Rounds
+	servers  *servers.Seeker
 }
 
 // New returns a Node with no links.
 func New(cfg Config, now time.Duration) *Node {
-	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
-	n.out.Wake, n.touchedAt, n.strandedAt, n.toVisit = now, now, pace.Never, map[wire.Key]time.Duration{}
-	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
-	n.roll.digest, n.seeking = n.digest(), newSeeking()
-	n.bridging.last = n.view.Self // so that not all begin with the same partner
+	ev, at := event.New(now, cfg.View(), cfg.Rand), &place.Place{}
+	table, review := peers.NewTable(ev), place.NewReview(ev)
+	list := hubs.NewList(ev, table, cfg.Contacts)
+	n := &Node{view: cfg.View, ev: ev, peers: table, hubs: list, place: at, review: review}
+	asker := search.Asker{Ask: n.ask, Repeat: n.repeat}
+
+	n.callers = load.NewCallers(ev, table, cfg.MostCallers)
+	n.uplink = load.NewUplink(ev, table, list, review, n.callers)
+	n.reports = load.NewReports(ev, table, list, &at.Site, review, n.uplink)
+	n.chooser = choice.New(ev, table, list, at, review, n.reports.IsFull)
+	n.linker = choice.NewLinker(ev, table, list, at, n.reports)
+	n.names = standing.NewNames(ev, table, list, at, review)
+	n.judge = standing.NewJudge(ev, table, list, at, review, n.names)
+	n.doors = search.NewDoors(ev, table, list, at, asker)
+	n.search = search.New(ev, table, list, at, n.names, n.doors, asker)
+	n.held = orders.NewHeld(ev)
+	n.pusher = orders.NewPusher(ev, table, list, at, review)
+	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Guests)
+	n.roll = orders.NewRoll(ev, &at.Site, n.held, n.poll)
+	n.liveness = liveness.New(ev, table, list, at, n.repairer, n.reports)
+	n.partners = partners.New(ev, table, list, &at.Site, partners.Needs{Standing: n.judge, Agreed: n.held.Agreed, Poll: n.poll, Bridge: n.chooser.Guests.Bridge})
+	n.servers = servers.New(ev, table, list, &at.Site, n.held, n.poll)
 	return n
 }
 
 // Drain returns what the calls since the last Drain have caused.
 func (n *Node) Drain() Effects {
 	e := n.out
-	n.out = Effects{Wake: e.Wake}
+	n.out, e.Sends, e.Wake = Effects{}, n.ev.Drain(), n.ev.Alarm()
 	return e
 }
 
 // begin starts every call. Time for which this device stood still is not held against its peers.
 func (n *Node) begin(now time.Duration) {
-	stalled := now - max(n.out.Wake, n.now)
+	stalled := now - max(n.ev.Alarm(), n.ev.Now)
 	if stalled > timing.Stall {
-		for _, p := range n.peers {
-			p.owedSince = min(p.owedSince+stalled, now)
-		}
+		n.peers.Excuse(stalled, now)
 	}
-	// A hub that is short of processor time may have a full uplink too. Only in a large mesh does a needless budget cost more than a missing one.
-	if stalled > timing.Stall || stalled > timing.Grain && n.inLargeMesh() {
-		n.uplink.stalled += stalled
+	n.uplink.Stalled(stalled)
+	was := n.ev.View
+	if n.ev.Now, n.ev.View = now, n.view(); n.ev.View != was {
+		n.held.DropEnded()
 	}
-	was := n.view
-	n.now, n.view = now, n.cfg.View()
-	if n.view != was {
-		n.dropEnded()
-	}
-}
-
-// wake asks for a Tick. One that is due at once waits a moment, to serve all that come together.
-func (n *Node) wake(at time.Duration) { n.out.Wake = min(n.out.Wake, max(at, n.now+timing.Grain)) }
-
-// due reports whether a time has come, and otherwise arranges to wake for it.
-func (n *Node) due(at time.Duration) bool {
-	if at > n.now {
-		n.wake(at)
-	}
-	return at <= n.now
 }
 
 // Tick runs whatever is due. Calling it early does no harm.
 func (n *Node) Tick(now time.Duration) {
 	n.begin(now)
-	n.out.Wake = pace.Never
-	for _, p := range n.peers {
-		n.listen(p)
+	n.ev.ClearAlarm()
+	for _, p := range n.peers.All() {
+		if n.liveness.Listen(p) {
+			n.search.FellSilent(p)
+			n.review.Rechoose()
+		}
 	}
-	n.tendCongestion()
+	n.reports.Tend()
+	n.uplink.Tend()
 	n.choose()
-	n.judge()
-	n.look()
-	n.mindDoors()
-	n.beginFlood()
-	n.callRoll()
-	n.mindServers()
-	n.callServers()
-	n.knockAtServers()
-	n.peers = slices.DeleteFunc(n.peers, n.forget)
-	for _, p := range n.peers {
-		n.tend(p)
+	n.judge.Update(n.liveness.Busy())
+	n.search.Look(n.judge.Verdict())
+	n.doors.Tend()
+	n.partners.FloodIfDue()
+	n.roll.Call()
+	n.servers.Tend()
+	n.peers.ForgetIdle(n.hubs.Has)
+	enlisted := n.judge.Verdict().Alarm == standing.Enlisted
+	for _, p := range n.peers.All() {
+		n.tendLink(p, enlisted)
 		n.check(p)
 	}
-	n.wake(now + timing.Forget)
+	n.ev.Wake(now + timing.Forget)
 }
 
 // Survey follows a change of view or of surroundings. The Node keeps the slices.
 func (n *Node) Survey(now time.Duration, s Surroundings) {
 	n.begin(now)
-	was := n.around
-	n.around = s
+	was := n.ev.Around
+	n.ev.Around = s
 	moved := s.Moves != was.Moves
 	if moved {
-		n.movedAt = now
+		n.ev.MovedAt = now
 	}
-	for _, p := range n.peers {
-		if arrived := n.near(p.key) && !among(was.Nearby, p.key); p.role != unwanted && (moved || arrived) {
-			n.prompt(p)
+	arrived := func(key wire.Key) bool { return n.ev.Near(key) && !event.Among(was.Nearby, key) }
+	for _, p := range n.peers.All() {
+		if p.Role != peers.Unwanted && (moved || arrived(p.Key)) {
+			n.peers.Prompt(p)
 		}
 	}
-	n.replan()
+	n.review.Replan()
 }
-
-// Carrying says that this device has just taken tunnel packets. Call it every timing.BusyCheck or so while it does.
-func (n *Node) Carrying(now time.Duration) {
-	n.begin(now)
-	n.hurry()
-}
-
-func (n *Node) hurry() {
-	if !n.busy() {
-		n.wake(n.now)
-	}
-	n.busyUntil = n.now + timing.BusyFor
-}
-
-func (n *Node) busy() bool { return n.now < n.busyUntil }
 
 // Receive takes a datagram from an authenticated key. It may be a stranger's, or a replay.
 // The caller first hands any Order to the replica, and calls Spread if that was new.
 func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 	n.begin(now)
 	switch {
-	case n.view.IsBarred(from):
-	case m.Kind == Ask:
+	case n.ev.View.IsBarred(from):
+	case m.Kind == datagram.Ask:
 		n.asked(from, m)
-		n.consulted(from, m)
-	case m.Kind == Answer:
+		n.noteAgreement(from, m)
+	case m.Kind == datagram.Answer:
 		n.answered(from, m)
-		n.consulted(from, m)
-	case m.Kind == Seek:
-		n.takeSeek(from, m.Servers)
-	case m.Kind == Closed:
-		n.takeClosed(from, m.ClosedHubs)
-	case n.view.Known(from):
-		n.offered(from, m)
+		n.noteAgreement(from, m)
+	case m.Kind == datagram.Seek:
+		n.servers.TakeSeek(from, m.Servers)
+	case m.Kind == datagram.Closed:
+		n.doors.Take(from, m.ClosedHubs)
+	case !n.ev.View.Known(from):
+	case m.Kind == datagram.Have:
+		n.held.TakeHave(from, m.Names)
+	case m.Kind == datagram.Want:
+		n.held.TakeWant(from, m.Names)
 	}
 }
 
-func (n *Node) send(to wire.Key, m Message, way Way) {
-	if !n.view.IsBarred(to) {
-		n.out.Sends = append(n.out.Sends, Send{to, m, way})
+// Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
+// show it. An old order, which the hubs have had, goes only to neighbours.
+// One that only suspends some keys is repeated for as long as they all stay suspended.
+func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool, suspends ...wire.Key) {
+	n.begin(now)
+	n.held.Add(body, suspends)
+	n.uplink.OrderCame()
+	n.pusher.Push(body, from, old)
+	n.partners.OrderCame(from)
+}
+
+// Carrying says that this device has just taken tunnel packets. Call it every timing.BusyCheck or so while it does.
+func (n *Node) Carrying(now time.Duration) {
+	n.begin(now)
+	n.liveness.Hurry()
+}
+
+// Consult takes the peers with which this device has a tunnel in use, the most lately heard first. Call it once a second.
+func (n *Node) Consult(now time.Duration, partners []wire.Key) {
+	n.begin(now)
+	n.partners.Consult(partners)
+}
+
+// Accepted says that the machine at a hub's address has taken a connection, which the hub may be too busy to serve.
+// A later call with false says that it was some other machine, such as a captive portal.
+func (n *Node) Accepted(now time.Duration, hub wire.Key, mayBeHub bool) {
+	if p := n.peers.Find(hub); p != nil {
+		n.doors.Accepted(now, p, mayBeHub)
 	}
 }
 
-func (n *Node) near(key wire.Key) bool { return among(n.around.Nearby, key) }
+// Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
+func (n *Node) Unheard(now time.Duration) time.Duration { return n.judge.Unheard(now) }
 
-func among(sorted []wire.Key, key wire.Key) bool {
-	_, found := slices.BinarySearchFunc(sorted, key, wire.Key.Compare)
-	return found
+// Abreast reports whether the device is seen to hear of removals: it is in touch, some source has
+// answered its last check, and none has barred more than it has, or suspended other keys.
+func (n *Node) Abreast(now time.Duration) bool {
+	n.begin(now)
+	return n.judge.InTouch() && n.repairer.Abreast(n.place.Sources)
 }
+
+// MayWrite reports whether more may be written on the link to a peer now. If not, ask again after timing.Settle.
+// Dropping a link's packets instead would make both ends repeat theirs, and then back off for minutes.
+func (n *Node) MayWrite(now time.Duration, to wire.Key) bool { return n.uplink.MayWrite(now, to) }
+
+// Sent charges a link's packet to the links' budget.
+func (n *Node) Sent(now time.Duration, to wire.Key, bytes int) { n.uplink.Sent(now, to, bytes) }

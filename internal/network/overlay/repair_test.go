@@ -8,6 +8,8 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay/orders"
+	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/timing"
 )
 
@@ -63,8 +65,8 @@ func TestOneAskDrawsJustTheMissingOrdersAheadOfItsAnswer(t *testing.T) {
 func TestAnOrderFromTheMiddleIsRepairedWithNoWant(t *testing.T) {
 	_, hub, gateway := deafGateway(t)
 	var missing wire.Key
-	for i := range 3 * guesses {
-		if order := hub.sign(); i == guesses {
+	for i := range 3 * orders.Guesses {
+		if order := hub.sign(); i == orders.Guesses {
 			missing = order
 		} else {
 			gateway.take(order[:], hub.key)
@@ -91,7 +93,7 @@ func TestAHubRepeatsAnOrderAfterOneAsk(t *testing.T) {
 		if s.Message.Kind == Offer {
 			offers++
 		}
-		return s.Message.Kind != Offer || offers < silentAfter
+		return s.Message.Kind != Offer || offers < peers.SilentAfter
 	}
 	w.wantBarred(order, Promise)
 }
@@ -101,11 +103,11 @@ func TestAHubKeepsAfterAFollowerThatFellSilentAsAnOrderPassed(t *testing.T) {
 	t.Parallel()
 	w := roaming(t, 4, 1, 0, func(*device, *Surroundings) {})
 	roamer := w.devices[4]
-	hub := w.byKey[roamer.first().key]
+	hub := w.byKey[roamer.place.First().Key]
 	roamer.do(func(now time.Duration) {
 		roamer.begin(now)
-		for _, p := range roamer.sources {
-			roamer.prompt(p)
+		for _, p := range roamer.place.Sources {
+			roamer.peers.Prompt(p)
 		}
 	})
 	w.pass(time.Second)
@@ -120,7 +122,7 @@ func TestAFollowerThatHasGoneCostsAHubFewChecks(t *testing.T) {
 	t.Parallel()
 	w := roaming(t, 4, 1, 0, func(*device, *Surroundings) {})
 	roamer := w.devices[4]
-	hub := w.byKey[roamer.first().key]
+	hub := w.byKey[roamer.place.First().Key]
 	w.drops = crossing(roamer.site)
 	hub.sign()
 	asks := w.count(time.Minute, func(from, to *device, s Send) bool { return from == hub && to == roamer && s.Message.Kind == Ask })
@@ -155,7 +157,7 @@ func TestASuspensionIsRepeatedOnlyWhileItStands(t *testing.T) {
 func TestALongListOnItsWayDrawsNoMoreLinks(t *testing.T) {
 	w := settled(t, 7, 1, 1, 1, 1, 1, 1, 1, 1)
 	gateway, many := w.sites[7][0], map[wire.Key]struct{}{}
-	for i := range 2 * manyKeys {
+	for i := range 2 * orders.ManyKeys {
 		many[wire.Key(wire.Digest("order/1", i))] = struct{}{}
 	}
 	for _, site := range w.sites[:7] {
@@ -166,8 +168,8 @@ func TestALongListOnItsWayDrawsNoMoreLinks(t *testing.T) {
 		for range while / time.Second {
 			gateway.do(func(now time.Duration) {
 				gateway.begin(now)
-				for _, hub := range gateway.targets { // as when a full uplink makes its own seem silent
-					gateway.prompt(hub)
+				for _, hub := range gateway.hubs.Others() { // as when a full uplink makes its own seem silent
+					gateway.peers.Prompt(hub)
 				}
 			})
 			w.pass(time.Second)

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/network/overlay/servers"
 	"qmesh/internal/network/timing"
 )
 
@@ -68,12 +69,12 @@ func TestOnlyASourceSetsADeviceSeekingAndOnlyForAFew(t *testing.T) {
 	w, server := withServer(t)
 	seek := Message{Kind: Seek, Servers: sortedKeys(w.sites[4])}
 	server.do(func(now time.Duration) { server.Receive(now, w.plain(4).key, seek) })
-	if n := len(server.seeking.missing); n > 0 {
+	if n := server.servers.Missing(); n > 0 {
 		t.Errorf("it seeks %d on a laptop's word", n)
 	}
-	server.do(func(now time.Duration) { server.Receive(now, server.first().key, seek) })
-	if n := len(server.seeking.missing); n != maxSought {
-		t.Errorf("it seeks %d on a hub's word, want %d", n, maxSought)
+	server.do(func(now time.Duration) { server.Receive(now, server.place.First().Key, seek) })
+	if n := server.servers.Missing(); n != servers.MaxSought {
+		t.Errorf("it seeks %d on a hub's word, want %d", n, servers.MaxSought)
 	}
 }
 
@@ -125,17 +126,17 @@ func TestADeviceThatIsNoServerHearsOnceItUsesATunnel(t *testing.T) {
 func TestLaptopsThatAreOffDoNotCrowdOutAServer(t *testing.T) {
 	t.Parallel()
 	const first = 5
-	w := newWorld(t, append([]int{1, 1, 1, 1, 5}, slices.Repeat([]int{1}, 2*maxSought)...)...)
-	servers := sortedKeys(slices.Concat(w.sites[first:]...))
-	server, laptops := w.byKey[servers[len(servers)-1]], servers[:len(servers)-1]
+	w := newWorld(t, append([]int{1, 1, 1, 1, 5}, slices.Repeat([]int{1}, 2*servers.MaxSought)...)...)
+	all := sortedKeys(slices.Concat(w.sites[first:]...))
+	server, laptops := w.byKey[all[len(all)-1]], all[:len(all)-1]
 	var problems []error
-	if w.roster, problems = w.roster.Apply(roster.Change{DropVouchers: servers, Lease: serversLease}); len(problems) > 0 {
+	if w.roster, problems = w.roster.Apply(roster.Change{DropVouchers: all, Lease: serversLease}); len(problems) > 0 {
 		t.Fatal(problems)
 	}
 	w.startAll(func(d *device) Surroundings {
 		s := w.around(d, firstN(4))
 		if d.site == 0 {
-			s.Servers, s.Unadvertised = servers, laptops
+			s.Servers, s.Unadvertised = all, laptops
 		}
 		return s
 	})

@@ -16,8 +16,8 @@ func TestLyingHubsCannotHideAHubByNamingItNowAndThen(t *testing.T) {
 			w := coOp(t)
 			phases := map[*device]time.Duration{}
 			for _, d := range w.sites[20][1:] {
-				if d.border && d.rank > 0 {
-					phases[linksOffSite(d)[0]] = time.Duration(d.rank) * period / 2
+				if d.place.Border && d.place.Rank > 0 {
+					phases[linksOffSite(d)[0]] = time.Duration(d.place.Rank) * period / 2
 				}
 			}
 			others := linksOffSite(w.sites[20]...)
@@ -31,7 +31,7 @@ func TestLyingHubsCannotHideAHubByNamingItNowAndThen(t *testing.T) {
 			announce = func() {
 				for _, site := range w.sites {
 					if d := site[0]; phases[d] > 0 {
-						d.unannounced = true
+						d.judge.Announce()
 						d.do(d.Tick)
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -49,14 +50,14 @@ func TestALaptopThatIsCutFromEverythingSoonLooksForAHub(t *testing.T) {
 		d := w.sites[7][laptop]
 		d.keepBusy()
 		w.pass(3 * time.Second)
-		d.farRTT = timing.RTT(2 * rtt) // as after a slow answer
-		for _, hub := range d.targets {
-			hub.rtt = d.farRTT
+		d.peers.FarRTT = timing.RTT(2 * rtt) // as after a slow answer
+		for _, hub := range d.hubs.Others() {
+			hub.RTT = d.peers.FarRTT
 		}
 		w.drops = func(from, to *device, _ Send) bool { return from == d || to == d }
-		w.pass(timing.BusyCheck + timing.MinTimeout + d.farRTT.Timeout() + timing.Prompt)
+		w.pass(timing.BusyCheck + timing.MinTimeout + d.peers.FarRTT.Timeout() + timing.Prompt)
 		for range 30 {
-			if w.pass(timing.Prompt); d.footing == served {
+			if w.pass(timing.Prompt); d.judge.Verdict().Footing == standing.Served {
 				t.Fatalf("laptop %d is not looking at %v", laptop, w.Now())
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay/place"
 	"qmesh/internal/network/timing"
 )
 
@@ -49,8 +50,8 @@ func TestNoDevicesWorkGrowsWithItsSite(t *testing.T) {
 
 func TestASiteThatStartsAtOnceDoesNotCheckItsGatewayAtOnce(t *testing.T) {
 	w, site := campus(t, 200)
-	for range len(site) * int(timing.Standby) / int(time.Second) {
-		if n := w.count(time.Second, func(from, to *device, _ Send) bool { return to == site[0] && from.tier > 0 }); n > 20 {
+	for range len(site) * int(timing.ReserveCheck) / int(time.Second) {
+		if n := w.count(time.Second, func(from, to *device, _ Send) bool { return to == site[0] && from.place.Tier > 0 }); n > 20 {
 			t.Fatalf("%d checks in a second", n)
 		}
 	}
@@ -73,11 +74,11 @@ func TestLiarsAndAThiefCannotCutOffAnyTier(t *testing.T) {
 // A LAN remembers its dead for minutes.
 func TestTheNextTierFollowsTheGatewayWhenTheTopOneIsOff(t *testing.T) {
 	w, site := campus(t, 100)
-	for _, key := range sortedKeys(site[1:])[:topTier] {
+	for _, key := range sortedKeys(site[1:])[:place.TopTier] {
 		w.byKey[key].off = true
 	}
 	w.pass(2 * time.Minute)
-	if n := site[0].linksOnLAN(); n != topTier*fanOut {
+	if n := site[0].linksOnLAN(); n != place.TopTier*place.FanOut {
 		t.Errorf("the gateway has %d links on its LAN", n)
 	}
 	site[0].lying = true
@@ -90,7 +91,7 @@ func TestEveryTierSoonKnowsThatTheGatewayHasGoneOrIsBack(t *testing.T) {
 	d.keepBusy()
 	w.pass(time.Minute)
 	gateway.off = true
-	lower := func(from, to *device, _ Send) bool { return to == gateway && from.tier > 0 }
+	lower := func(from, to *device, _ Send) bool { return to == gateway && from.place.Tier > 0 }
 	const while = 5 * time.Second
 	if n := w.count(while, lower); n > len(site) || !slices.Contains(d.told.Silent, gateway.key) {
 		t.Errorf("the lower tiers sent it %d datagrams, and one of them misses %v", n, d.told.Silent)
@@ -107,10 +108,10 @@ func TestAnOrderReachesADeviceWhoseSourcesItAllRemoves(t *testing.T) {
 	w, site := campus(t, 300)
 	gateway, d := site[0], w.plain(8)
 	gateway.v = &view.View{Self: gateway.key, Roster: w.roster, Barred: map[wire.Key]struct{}{}}
-	for _, p := range d.sources {
-		w.byKey[p.key].lying, gateway.v.Barred[p.key] = true, struct{}{}
+	for _, p := range d.place.Sources {
+		w.byKey[p.Key].lying, gateway.v.Barred[p.Key] = true, struct{}{}
 	}
-	order := d.sources[0].key
+	order := d.place.Sources[0].Key
 	gateway.do(func(now time.Duration) { gateway.Spread(now, order[:], gateway.key, false) })
 	w.wantBarred(order, 5*time.Millisecond, d)
 }
@@ -118,8 +119,8 @@ func TestAnOrderReachesADeviceWhoseSourcesItAllRemoves(t *testing.T) {
 func TestADeviceWhoseSourcesAllLieHearsFromItsGateway(t *testing.T) {
 	w, _ := campus(t, 70)
 	d := w.plain(8)
-	for _, p := range d.sources {
-		w.byKey[p.key].lying = true
+	for _, p := range d.place.Sources {
+		w.byKey[p.Key].lying = true
 	}
 	w.drops = func(_, to *device, _ Send) bool { return to == d }
 	order := w.sites[0][0].sign()
@@ -131,8 +132,8 @@ func TestADeviceWhoseSourcesAllLieHearsFromItsGateway(t *testing.T) {
 func TestADeviceOfALargeSiteWhoseSourcesAllLieHearsInTime(t *testing.T) {
 	w, _ := campus(t, 500)
 	d := w.plain(8)
-	for _, p := range d.sources {
-		w.byKey[p.key].lying = true
+	for _, p := range d.place.Sources {
+		w.byKey[p.Key].lying = true
 	}
 	for range 2 { // the second comes just after any routine check that brought the first
 		w.wantBarred(w.sites[0][0].sign(), Promise-5*time.Second, d)

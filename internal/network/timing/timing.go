@@ -40,8 +40,8 @@ const (
 	BusyCheck, BusyFor = 600 * time.Millisecond, 2 * time.Second
 	// IdleCheck is how often it checks every source. That also holds its NAT open.
 	IdleCheck = 10 * time.Second
-	// Standby is how often all the devices below a site's top tier check their gateway between them.
-	Standby = 150 * time.Millisecond
+	// ReserveCheck is how often all the devices below a site's top tier check their gateway between them.
+	ReserveCheck = 150 * time.Millisecond
 	// Prompt is the shortest pause between two checks of one peer.
 	Prompt = 100 * time.Millisecond
 	// A neighbour is checked AfterOrder once it has been sent one, or after Round if it is on the LAN.

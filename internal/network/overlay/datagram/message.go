@@ -1,4 +1,5 @@
-package overlay
+// Package datagram holds the messages of the overlay: checks, orders and their repair.
+package datagram
 
 import (
 	"crypto/sha256"
@@ -51,19 +52,31 @@ const (
 	Lacking
 )
 
+// Has reports whether a flag is set.
+func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
+
+// If returns f if something holds, and otherwise no flags.
+func (f Flags) If(holds bool) Flags {
+	if holds {
+		return f
+	}
+	return 0
+}
+
 // alwaysSet is a flag of every check. Release 66a9f5b0 tells of its load, and forms tiers, only with peers that set it.
 const alwaysSet Flags = 1 << 7
 
 // A Name stands for an order's bytes.
 type Name [8]byte
 
-func nameOf(order []byte) Name {
+// NameOf returns an order's.
+func NameOf(order []byte) Name {
 	sum := sha256.Sum256(order)
 	return Name(sum[:])
 }
 
-// maxNames is how many orders one datagram names, and so how many a device keeps at hand.
-const maxNames = 100
+// MaxNames is how many orders one datagram names, and so how many a device keeps at hand.
+const MaxNames = 100
 
 // A Message is one datagram, which the caller authenticates.
 type Message struct {
@@ -73,8 +86,8 @@ type Message struct {
 	Names []Name
 	// Servers is set in a Seek.
 	Servers []wire.Key
-	// ClosedHubs is set in a Closed. It is a set like Silent.
-	ClosedHubs []byte
+	// ClosedHubs is set in a Closed.
+	ClosedHubs HubSet
 	// An Answer repeats its Ask's Nonce.
 	Nonce  uint32
 	Flags  Flags
@@ -85,9 +98,9 @@ type Message struct {
 	Format uint8
 	// Full asks the receiver to prefer other hubs.
 	Full bool
-	// Silent has a bit for each voucher of the log, set if it is a hub that the receiver should look for.
+	// Silent holds the hubs that the receiver should look for.
 	// A hub names those that do not answer it, and so do the borders of a site that reaches too few.
-	Silent []byte
+	Silent HubSet
 }
 
 // A check holds its kind, Format, Full, the congestion, the flags, the nonce and the digest, and then Silent.
@@ -130,12 +143,12 @@ func Decode(b []byte) (Message, error) {
 	switch {
 	case m.Kind == Offer:
 		m.Order = rest
-	case len(rest) > maxNames*len(Name{}):
-		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
+	case len(rest) > MaxNames*len(Name{}):
+		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, MaxNames)
 	case check && len(b) >= checkSize:
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
 		m.Format = rest[0]
-		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), worstCongestion), b[checkSize:]
+		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
 	case list && len(rest)%len(Name{}) == 0:
 		for name := range slices.Chunk(rest, len(Name{})) {
 			m.Names = append(m.Names, Name(name))

@@ -1,9 +1,10 @@
-package overlay
+package partners
 
 import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/datagram"
 )
 
 // With the hubs down an order may have many tunnels to cross in a row, so no step may wait for a round. A device then checks
@@ -23,39 +24,44 @@ type flood struct {
 	nextAt time.Duration
 }
 
-func (n *Node) beginFlood() {
-	f := &n.flood
-	if f.wanted && len(f.all) > 0 && n.linksFailed() && n.due(f.nextAt) {
-		*f = flood{all: f.all, asked: map[wire.Key]bool{}, nextAt: n.now + n.roundLength()}
-		n.resumeFlood()
+// FloodIfDue begins a flood, if an order calls for one and it is time.
+func (r *Rounds) FloodIfDue() {
+	f := &r.flood
+	if !f.wanted || len(f.all) == 0 {
+		return
+	}
+	if r.linksFailed() && r.ev.Due(f.nextAt) {
+		*f = flood{all: f.all, asked: map[wire.Key]bool{}, nextAt: r.ev.Now + r.roundLength()}
+		r.resumeFlood()
 	}
 }
 
 // resumeFlood starts again from the partners that were heard last, in case those checked so far are all dead.
-func (n *Node) resumeFlood() {
-	f := &n.flood
-	if n.now >= f.nextAt {
+func (r *Rounds) resumeFlood() {
+	f := &r.flood
+	if r.ev.Now >= f.nextAt {
 		f.asked, f.rest = nil, nil
 		return
 	}
 	f.rest = f.all
-	n.floodTo(leastConsults)
+	r.floodTo(LeastChecks)
 }
 
-func (n *Node) floodAnswered(from wire.Key) {
-	if n.flood.asked[from] {
-		n.flood.asked[from] = false
-		n.floodTo(2)
+// Answered follows a partner's answer to a poll.
+func (r *Rounds) Answered(from wire.Key) {
+	if r.flood.asked[from] {
+		r.flood.asked[from] = false
+		r.floodTo(2)
 	}
 }
 
-func (n *Node) floodTo(checks int) {
-	f, agreed := &n.flood, n.agreement()
+func (r *Rounds) floodTo(checks int) {
+	f, agreed := &r.flood, r.needs.Agreed()
 	for end := f.sent + checks; f.sent < end && len(f.rest) > 0; f.rest = f.rest[1:] {
 		key := f.rest[0]
-		if _, asked := f.asked[key]; !asked && !agreed[key] && !n.near(key) { // the LAN's links still stand
+		if _, asked := f.asked[key]; !asked && !agreed[key] && !r.ev.Near(key) { // the LAN's links still stand
 			f.asked[key], f.sent = true, f.sent+1
-			n.send(key, n.report(Ask, key, 0), Routed)
+			r.needs.Poll(key, datagram.Routed)
 		}
 	}
 }

@@ -1,0 +1,139 @@
+package choice
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/network/column"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/place"
+	"qmesh/internal/network/timing"
+)
+
+// Load says which hubs should be spared handshakes.
+type Load interface {
+	// A hub is tight if it has no room for any, and strained if it was congested lately. One that is full has too many callers.
+	IsTight(*peers.Peer) bool
+	IsStrained(*peers.Peer) bool
+	IsFull(*peers.Peer) bool
+	// Congested reports whether any hub was lately.
+	Congested() bool
+}
+
+// A Linker brings the links into line with the choice.
+type Linker struct {
+	ev    *event.Context
+	peers *peers.Table
+	hubs  *hubs.List
+	place *place.Place
+	load  Load
+
+	dials *column.Column[timing.Backoff]
+}
+
+// NewLinker returns one that has dialled nobody.
+func NewLinker(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, load Load) *Linker {
+	return &Linker{ev: ev, peers: table, hubs: list, place: at, load: load, dials: column.New(&table.Slots, timing.Backoff{})}
+}
+
+// ShouldHangUp reports whether a peer has a link, and has been replaced, has long been silent or is barred.
+func (l *Linker) ShouldHangUp(p *peers.Peer) bool {
+	if !p.Linked() {
+		return false
+	}
+	var unwanted bool
+	if p.Silent() {
+		unwanted = l.ev.Due(p.OwedSince() + l.hangUpAfter(p))
+	} else if p.Link() == peers.Outbound && !p.Linkable {
+		unwanted = l.settled()
+	}
+	return unwanted || l.ev.View.IsBarred(p.Key)
+}
+
+// settled reports whether every link that is wanted is up, so that an older one may go.
+func (l *Linker) settled() bool {
+	return !l.place.Lacking && lists.Every(l.place.Sources, func(p *peers.Peer) bool { return !p.Linkable || p.Linked() })
+}
+
+// hangUpAfter is how long a link outlasts an unanswered check. Under congestion a new one would cost more than the wait.
+func (l *Linker) hangUpAfter(p *peers.Peer) time.Duration {
+	if !l.ev.Near(p.Key) && l.load.Congested() {
+		return timing.Upgrade
+	}
+	return timing.HangUp + peers.SilentAfter*l.peers.Timeout(p)
+}
+
+// Unlinking comes before a link or a dial ends. After a link that has lasted, the next dial need not wait.
+func (l *Linker) Unlinking(p *peers.Peer) {
+	if p.Linked() && l.ev.Now-p.LinkedAt() > timing.IdleCheck {
+		l.dials.Reset(p.Slot)
+	}
+}
+
+// TakeDial reports whether to dial a peer now, as it is wanted and answers. enlisted is Needs.Enlisted.
+func (l *Linker) TakeDial(p *peers.Peer, enlisted bool) bool {
+	if missing := p.Linkable && p.Link() == peers.Unlinked; !missing || !l.isThere(p) || !l.hasRoom(p) {
+		return false
+	}
+	dials := l.dials.Edit(p.Slot)
+	return l.ev.Due(max(p.WantedAt+l.steadyAfter(p, enlisted), dials.At)) && dials.Take(l.ev.Now, timing.Round, timing.Forget)
+}
+
+// isThere takes any hub to be, for a device that waits to be admitted. That may be ignored until it has a link.
+func (l *Linker) isThere(p *peers.Peer) bool {
+	if p.Answering() && !p.Unanswered() {
+		return true
+	}
+	return l.hubs.Has(p.Key) && !l.ev.Member()
+}
+
+// hasRoom reports whether a peer can afford a handshake. One that is full, or was congested lately, can for a device that has no other link.
+func (l *Linker) hasRoom(p *peers.Peer) bool {
+	switch {
+	case l.load.IsTight(p):
+		return false
+	case l.load.IsStrained(p), l.load.IsFull(p):
+		return p.Role != peers.Source || !slices.ContainsFunc(l.place.Sources, (*peers.Peer).Linked)
+	}
+	return true
+}
+
+// steadyAfter is how long a choice must stand before it is worth a handshake. Checks carry orders meanwhile.
+func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
+	switch {
+	case enlisted && !l.ev.Near(p.Key): // when an uplink returns, all that were looking find the hubs before they hear that the borders have
+		return timing.Rejoin
+	case l.ev.InLargeMesh() && l.isSpare(p): // all may have started at once, and leases need no link
+		return timing.Steady + p.Share(time.Duration(l.ev.View.Roster.Len())*timing.SpareLink)
+	case l.hubs.Has(p.Key) && l.mayLackHubs():
+		return timing.Steady
+	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
+		return 0
+	}
+	return timing.Steady
+}
+
+// isSpare reports whether this is no hub, and a peer is a source off site that would not be its first link.
+func (l *Linker) isSpare(p *peers.Peer) bool {
+	if l.hubs.HasSelf() || p.Role != peers.Source || l.ev.Near(p.Key) {
+		return false
+	}
+	return slices.ContainsFunc(l.place.Sources, func(other *peers.Peer) bool { return other.Link() != peers.Unlinked })
+}
+
+// goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.
+func (l *Linker) goesByRank(p *peers.Peer) bool {
+	return !l.place.Voucher && len(l.place.Members) > 0 && !l.place.IsGateway(p.Key)
+}
+
+// mayLackHubs reports whether a member of a large mesh has just started, and knows no more hubs than its invitation names.
+func (l *Linker) mayLackHubs() bool {
+	if !l.ev.Member() || l.ev.Now >= l.ev.MovedAt+timing.Steady {
+		return false
+	}
+	return len(l.hubs.Others()) <= len(l.hubs.Contacts()) && len(l.ev.View.Roster.Authority().Vouchers) > 4*pace.Few
+}

@@ -1,0 +1,149 @@
+// Package load keeps a hub's work to what it can bear. An [Uplink] is the hub's own side of that, and
+// [Reports] is what any device has been told by the hubs that it calls.
+//
+// A router gives an order no priority, so the only way to put one first is to keep the router's queue short. Once a hub's uplink
+// is full, its callers' retries keep it so, and only the hub can tell that from a caller's own trouble. So the hub keeps
+// one budget of bytes, which falls while its checks are both queued and lost, and it names that budget in every check.
+package load
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/place"
+	"qmesh/internal/network/timing"
+)
+
+// An Uplink is a hub's budget. At any other device its level stays 0.
+type Uplink struct {
+	ev      *event.Context
+	peers   *peers.Table
+	hubs    *hubs.List
+	review  *place.Review
+	callers *Callers
+
+	congestion congestion
+	gauge      gauge
+	// linksFreeAt is when the budget will have paid for what the links have sent. The last was let write at wroteAt.
+	linksFreeAt, wroteAt time.Duration
+	// orderAt is when the newest order came, and chasedAt when a caller last showed that it lacks one.
+	orderAt, chasedAt time.Duration
+}
+
+// NewUplink returns one that has no limit yet.
+func NewUplink(ev *event.Context, table *peers.Table, list *hubs.List, review *place.Review, callers *Callers) *Uplink {
+	return &Uplink{ev: ev, peers: table, hubs: list, review: review, callers: callers, orderAt: event.LongAgo}
+}
+
+// Level is the hub's congestion.
+func (u *Uplink) Level() datagram.Congestion { return u.congestion.level }
+
+// Asked counts a check.
+func (u *Uplink) Asked(to wire.Key) {
+	if u.hubs.HasSelf() && !u.ev.Near(to) && u.gauge.asked(u.ev.Now) {
+		u.ev.Wake(u.gauge.endAt)
+	}
+}
+
+// Answered counts an answer.
+func (u *Uplink) Answered(from wire.Key, took time.Duration) {
+	if !u.ev.Near(from) {
+		u.gauge.answered(took)
+	}
+}
+
+// Stalled says that a timer was late. A hub that is short of processor time may have
+// a full uplink too, and only in a large mesh does a needless budget cost more than a missing one.
+func (u *Uplink) Stalled(by time.Duration) {
+	if by > timing.Stall || by > timing.Grain && u.ev.InLargeMesh() {
+		u.gauge.stalled += by
+	}
+}
+
+// OrderCame says that a new order is on its way to the callers.
+func (u *Uplink) OrderCame() { u.orderAt = u.ev.Now }
+
+// Chased says that a caller lacks an order. Links then wait, for as long as the order is recent.
+func (u *Uplink) Chased() { u.chasedAt = u.ev.Now }
+
+// Tend ends the gauge's interval if it is time, and sets the level by it.
+func (u *Uplink) Tend() {
+	g, now, level := &u.gauge, u.ev.Now, u.Level()
+	if idle := g.asks == 0 && level == 0; idle || !u.ev.Due(g.endAt) {
+		return
+	}
+	switch {
+	case g.full() && now-u.orderAt < timing.Recent: // an order may still be on its way
+		u.setLevel(u.worstLevel())
+	case g.full():
+		u.setLevel(min(level+2, u.worstLevel()))
+	case level == 0, g.nearlyFull():
+	case now >= u.congestion.easeAt, g.empty():
+		u.setLevel(level - 1)
+	}
+	g.polling = u.Level() > 0 || g.queued() && peers.Count(u.peers.All(), u.peers.Calls) >= polls
+	g.asks, g.answers, g.endAt = 0, 0, now+GaugeFor
+	if g.polling {
+		u.poll()
+		u.ev.Wake(g.endAt)
+	}
+}
+
+func (u *Uplink) setLevel(level datagram.Congestion) {
+	if u.congestion.set(u.ev.Now, level, EaseAfter) {
+		u.review.Rechoose()
+	}
+}
+
+// worstLevel keeps the budget near what the uplink is known to carry, since a processor that is overloaded looks like a full uplink.
+func (u *Uplink) worstLevel() datagram.Congestion {
+	const perCaller, perKbit = 64, 1000 / 8 / 4 // bytes a second
+	least, level := max(u.callers.count*perCaller, int(u.ev.Around.Uplinks[u.ev.View.Self])*perKbit), datagram.WorstCongestion
+	for level > 0 && level.Budget() < least {
+		level--
+	}
+	return level
+}
+
+// poll checks the callers that have waited longest, evenly over the next interval. That also tells them the level.
+func (u *Uplink) poll() {
+	callers := lists.Filter(u.peers.All(), u.peers.Calls)
+	slices.SortStableFunc(callers, func(a, b *peers.Peer) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+	for i, p := range callers[:min(len(callers), polls)] {
+		p.AskBy(u.ev.Now + GaugeFor*time.Duration(i)/polls)
+	}
+}
+
+// limits reports whether what goes to a peer counts against a budget.
+func (u *Uplink) limits(to wire.Key) bool { return u.Level() > 0 && !u.ev.Near(to) }
+
+// MayWrite reports whether more may be written on the link to a peer now.
+func (u *Uplink) MayWrite(now time.Duration, to wire.Key) bool {
+	if !u.limits(to) {
+		return true
+	}
+	chasing := now-u.chasedAt < EaseAfter && now-u.orderAt < timing.Recent
+	if chasing && u.Level() >= max(u.worstLevel(), datagram.Tight) {
+		return false
+	}
+	if now < max(u.linksFreeAt, u.wroteAt+timing.Grain) { // the last write may not have left yet
+		return false
+	}
+	u.wroteAt = now
+	return true
+}
+
+// Sent charges a link's packet, or a repeated order, to the links' budget. A link's repeats count too, so under loss few links are busy at once.
+func (u *Uplink) Sent(now time.Duration, to wire.Key, bytes int) {
+	if u.limits(to) {
+		cost := time.Duration(bytes) * time.Second / time.Duration(u.Level().Budget())
+		u.linksFreeAt = min(max(u.linksFreeAt, now-timing.Settle)+cost, now+GaugeFor)
+	}
+}

@@ -1,0 +1,221 @@
+package orders
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/column"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/load"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/timing"
+)
+
+const (
+	// One repair sends at most repairBytes beyond its first order.
+	repairBytes = 16 << 10
+	// After visitAfter answers with one digest that is not this device's, datagrams have done what they can.
+	visitAfter = 3
+	// ManyKeys is how many an order lists. One against more leaves their list to a link.
+	// Its receiver stays behind until that has come, and quick repeats would crowd it out.
+	ManyKeys = 128
+)
+
+// An Uplink is this device's own budget, as load.Uplink keeps it.
+type Uplink interface {
+	Level() datagram.Congestion
+	Sent(now time.Duration, to wire.Key, bytes int)
+	Chased()
+}
+
+// A Visitor links to peers for a while, as choice.Guests does.
+type Visitor interface {
+	Visit(p *peers.Peer, lasts time.Duration)
+	VisitEnds(*peers.Peer) time.Duration
+}
+
+// A Repairer sends orders to the peers whose checks show that they lack them. One half of a check is enough.
+// On a full uplink most datagrams are lost, so every further step of an exchange would multiply the wait.
+type Repairer struct {
+	ev      *event.Context
+	peers   *peers.Table
+	hubs    *hubs.List
+	held    *Held
+	uplink  Uplink
+	visitor Visitor
+
+	repairs *column.Column[repair]
+	// visitAt is the earliest that a difference may cause another link.
+	visitAt time.Duration
+}
+
+// A repair is how one peer stands.
+type repair struct {
+	// repeats counts its answers in a row with one digest that is not this device's. The first came at differsAt.
+	repeats   int
+	differsAt time.Duration
+	// tradedAt is when it was last sent orders, and behindAt when that was a hub's answer to its ask.
+	tradedAt, behindAt time.Duration
+}
+
+// NewRepairer returns one that knows of no difference.
+func NewRepairer(ev *event.Context, table *peers.Table, list *hubs.List, held *Held, uplink Uplink, visitor Visitor) *Repairer {
+	return &Repairer{
+		ev: ev, peers: table, hubs: list, held: held, uplink: uplink, visitor: visitor,
+		repairs: column.New(&table.Slots, repair{tradedAt: event.LongAgo, behindAt: event.LongAgo}),
+	}
+}
+
+func (r *Repairer) agrees(p *peers.Peer) bool { return p.Said.Digest == r.held.Digest() }
+
+// lead is how many more keys this device has barred than a peer.
+func (r *Repairer) lead(p *peers.Peer) int { return r.held.Digest().Beyond(p.Said.Digest) }
+
+// Differs reports whether a peer's last answer had another digest.
+func (r *Repairer) Differs(p *peers.Peer) bool { return r.repairs.Read(p.Slot).repeats > 0 }
+
+// Chases reports whether this is a hub, and a peer off site has lately shown that it lacks an order. It may not get another check through.
+func (r *Repairer) Chases(p *peers.Peer) bool {
+	return r.ev.Now-r.repairs.Read(p.Slot).behindAt < timing.IdleCheck && r.lead(p) > 0
+}
+
+// MayHaveMissed reports whether this is a hub, and a caller has yet to show that it holds a new order. The caller's other
+// hubs may be dead, so this one goes on asking until the caller would have asked by itself. With little room it leaves that to its polls.
+func (r *Repairer) MayHaveMissed(p *peers.Peer) bool {
+	switch {
+	case r.ev.Now-r.held.newestAt >= timing.IdleCheck, !r.hubs.HasSelf(), r.uplink.Level() > datagram.Tight:
+		return false
+	}
+	return !r.agrees(p) && r.peers.Calls(p) && r.ev.View.Known(p.Key)
+}
+
+// Resend repeats orders with an ask, since a spare copy costs less than the wait for a repair. It would not if either end were congested.
+func (r *Repairer) Resend(p *peers.Peer, theirs datagram.Congestion) {
+	h := r.held
+	unseen := len(h.orders) > 0 && h.newestAt > p.AnswerTo() && !r.agrees(p)
+	switch {
+	case max(r.uplink.Level(), theirs) > 0:
+	case r.Chases(p):
+		r.Trade(p.Key, p.Said.Digest)
+	case unseen && r.ev.Now-h.newestAt < timing.Early && r.ev.View.Known(p.Key):
+		r.ev.Send(p.Key, offer(h.orders[len(h.orders)-1].body), datagram.Direct)
+	}
+}
+
+// Trade sends a member whose digest differs the orders that it seems to lack, unless it has barred more. It names any that do not fit.
+func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
+	switch {
+	case theirs == 0, theirs == r.held.Digest(), theirs.Beyond(r.held.Digest()) > 0:
+		return
+	case len(r.held.orders) == 0, !r.ev.View.Known(to):
+		return
+	}
+	p := r.peers.Get(to)
+	state := r.repairs.Edit(p.Slot)
+	if r.ev.Now-state.tradedAt < r.tradeGap(state, theirs) {
+		return
+	}
+	state.tradedAt = r.ev.Now
+	p.Use(r.ev.Now)
+	orders, most := r.held.lackedBy(theirs)
+	var names []datagram.Name
+	for i, room := 0, repairBytes+len(orders[0].body); i < len(orders); i++ {
+		if o := orders[i]; i < most && len(o.body) <= room {
+			room -= len(o.body)
+			r.uplink.Sent(r.ev.Now, to, len(o.body))
+			r.ev.Send(to, offer(o.body), datagram.Routed)
+		} else {
+			names = append(names, o.name)
+		}
+	}
+	if len(names) > 0 {
+		r.ev.Send(to, datagram.Message{Kind: datagram.Have, Names: names}, datagram.Routed)
+	}
+}
+
+// tradeGap is the least time between two trades with one peer.
+func (r *Repairer) tradeGap(state *repair, theirs datagram.Digest) time.Duration {
+	switch {
+	case r.held.Digest().Beyond(theirs) > ManyKeys && state.tradedAt > r.held.newestAt:
+		return timing.FirstPass
+	case r.uplink.Level() > 0: // the last copies may still be in the queue
+		return load.GaugeFor
+	}
+	return timing.Prompt // or every replay of an ask would draw them
+}
+
+// Chase follows an ask, and has a hub repeat what it has just traded.
+func (r *Repairer) Chase(p *peers.Peer, theirs datagram.Digest) {
+	if traded := r.repairs.Read(p.Slot).tradedAt == r.ev.Now; traded && r.hubs.HasSelf() && !r.ev.Near(p.Key) {
+		p.Said.Digest, r.repairs.Edit(p.Slot).behindAt = theirs, r.ev.Now
+		r.uplink.Chased()
+		r.peers.Recheck(p, r.ev.Now+r.peers.Timeout(p))
+	}
+}
+
+// TakeAsk notes the digest in an ask. A source that is ahead is checked, in case the order does not follow.
+func (r *Repairer) TakeAsk(p *peers.Peer, theirs datagram.Digest) {
+	p.Said.Digest = theirs
+	if ahead := theirs != 0 && theirs.Beyond(r.held.Digest()) > 0; ahead && p.Role == peers.Source {
+		r.peers.Recheck(p, r.ev.Now+timing.Round)
+	}
+}
+
+// Compare follows an answer. While the digests differ it asks again, and in the end it links, so that the
+// replicas trade what is too old for datagrams, or signed by admins that one of them has not heard of.
+func (r *Repairer) Compare(p *peers.Peer, theirs datagram.Digest) {
+	changed := theirs != p.Said.Digest
+	p.Said.Digest = theirs
+	settled := r.agrees(p)
+	if (changed || settled) && r.Differs(p) {
+		r.repairs.Edit(p.Slot).repeats = 0
+	}
+	if settled || theirs == 0 {
+		return
+	}
+	state := r.repairs.Edit(p.Slot)
+	if state.repeats == 0 {
+		state.differsAt = r.ev.Now
+	}
+	r.Trade(p.Key, theirs)
+	if state.repeats++; state.repeats <= visitAfter {
+		r.peers.Recheck(p, r.ev.Now+timing.Round<<(state.repeats-1)/2)
+	} else if r.mayVisit(p) && !r.awaitsList(p) {
+		r.visitAt = r.ev.Now + timing.FirstPass
+		r.visitor.Visit(p, timing.Forget)
+	}
+}
+
+func (r *Repairer) mayVisit(p *peers.Peer) bool {
+	return !p.Linked() && r.ev.Now >= r.visitAt && r.ev.Now > r.visitor.VisitEnds(p)+timing.Forget
+}
+
+// awaitsList reports whether a hub and a caller differ by a long list that the caller's own links should bring. More handshakes would crowd it out.
+func (r *Repairer) awaitsList(p *peers.Peer) bool {
+	switch {
+	case r.hubs.HasSelf():
+		return !r.hubs.Has(p.Key) && r.lead(p) > ManyKeys
+	case !r.hubs.Has(p.Key), p.Said.Digest.Beyond(r.held.Digest()) <= ManyKeys, r.ev.Now-r.repairs.Read(p.Slot).differsAt >= timing.Pass:
+		return false
+	}
+	return slices.ContainsFunc(r.hubs.Others(), func(hub *peers.Peer) bool { return hub.Linked() && hub.Said.Digest == p.Said.Digest })
+}
+
+// SettleRecheck calls off a check that was only to show whether a peer agrees, if it does by now.
+func (r *Repairer) SettleRecheck(p *peers.Peer) {
+	if p.RecheckDue(r.ev.Now) && r.agrees(p) {
+		p.CallOff()
+	}
+}
+
+// Abreast reports whether one of some sources has answered its last check, and none has barred more than this device, or suspended other keys.
+func (r *Repairer) Abreast(sources []*peers.Peer) bool {
+	answered := func(p *peers.Peer) bool { return p.Answering() && !r.peers.Owes(p, 1) }
+	ahead := func(p *peers.Peer) bool {
+		return p.Answering() && !r.agrees(p) && p.Said.Digest.Beyond(r.held.Digest()) >= 0
+	}
+	return slices.ContainsFunc(sources, answered) && !slices.ContainsFunc(sources, ahead)
+}
