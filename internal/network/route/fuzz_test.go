@@ -14,6 +14,8 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route/peers"
+	"qmesh/internal/network/route/probe"
 )
 
 var (
@@ -48,7 +50,7 @@ func pairNode(tb testing.TB, saved []byte) *Node {
 // routedNode is pairNode with a path to the other.
 func routedNode(tb testing.TB) *Node {
 	n := pairNode(tb, nil)
-	n.answered(n.peer(otherKey), path{Hop: source}, probe{Answer: challenge{At: n.now}})
+	n.answered(n.peers.Get(otherKey), peers.Path{Hop: source}, &probe.Probe{Answer: probe.Challenge{At: n.ev.Now}})
 	n.Flush()
 	return n
 }
@@ -97,7 +99,7 @@ func TestAnAlteredRecordIsRefused(t *testing.T) {
 	} {
 		n := routedNode(t)
 		n.Receive(0, source, packet.Packet{Type: packet.Message, From: otherKey, Channel: packet.Records, Body: alter(releasedRecords(t))})
-		if l, drops := n.dir.Location(otherKey), n.Stats().Drops; l != nil || drops[wire.ErrForged] != 1 {
+		if l, drops := n.ev.Dir.Location(otherKey), n.Stats().Drops; l != nil || drops[wire.ErrForged] != 1 {
 			t.Errorf("with another %s it kept %+v, and dropped %v", name, l, drops)
 		}
 	}
@@ -109,7 +111,7 @@ func FuzzPacket(f *testing.F) {
 		f.Add(seed.Append(nil, packet.Pair{}))
 	}
 	f.Add([]byte{4, 0, 0, 0})
-	beacon := pairNode(f, nil).site.Beacon(3, 0)
+	beacon := pairNode(f, nil).ev.Site.Beacon(3, 0)
 	own := ownKey.Public()
 	f.Add(bytes.Replace(beacon.Append(nil, packet.Pair{}), own[:], otherKey[:], 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -127,10 +129,10 @@ func FuzzPacket(f *testing.F) {
 
 // FuzzMessage plays a member that has the pair's key.
 func FuzzMessage(f *testing.F) {
-	f.Add(uint8(packet.Probes), wire.Encode(probe{Ask: challenge{At: 1}, Answer: challenge{At: 2}, Size: -1, Punch: []netip.AddrPort{{}}}))
+	f.Add(uint8(packet.Probes), wire.Encode(probe.Probe{Ask: probe.Challenge{At: 1}, Answer: probe.Challenge{At: 2}, Size: -1, Punch: []netip.AddrPort{{}}}))
 	f.Add(uint8(packet.Lookups), slices.Concat([]byte{0x82, 0x81, 0x82, 0x58, 32}, otherKey[:], []byte{0, 1}))
 	f.Add(uint8(packet.Records), releasedRecords(f))
-	genuine := wire.Encode(pairNode(f, released(f)).dir.Location(otherKey))
+	genuine := wire.Encode(pairNode(f, released(f)).ev.Dir.Location(otherKey))
 	f.Fuzz(func(t *testing.T, channel uint8, body []byte) {
 		n := routedNode(t)
 		message := packet.Packet{Type: packet.Message, From: otherKey, Channel: packet.Channel(channel), Body: body}
@@ -139,7 +141,7 @@ func FuzzMessage(f *testing.F) {
 			n.Flush()
 		}
 		settle(n, 2*time.Second)
-		if l := n.dir.Location(otherKey); l != nil && !bytes.Equal(wire.Encode(l), genuine) {
+		if l := n.ev.Dir.Location(otherKey); l != nil && !bytes.Equal(wire.Encode(l), genuine) {
 			t.Fatalf("a forged record was kept: %+v", l)
 		}
 	})
@@ -164,7 +166,7 @@ func TestAnEarlyPacketIsDeliveredOnceProvenButNeverBySend(t *testing.T) {
 	n.Receive(0, source, packet.Packet{Type: packet.Link, Body: []byte{0x40}})
 	early := n.Flush().Delivered
 	n.Send(0, otherKey, packet.Replica, nil)
-	n.prove(n.peer(otherKey), source)
+	n.peers.Proves(n.peers.Get(otherKey), peers.Path{Hop: source}, n.ev.Now, netip.AddrPort{})
 	early = append(early, n.Flush().Delivered...)
 	n.Tick(n.Deadline())
 	if late := n.Flush().Delivered; len(early) != 0 || len(late) != 1 || late[0].From != otherKey {

@@ -3,18 +3,31 @@ package route
 import (
 	"cmp"
 	"log/slog"
-	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/column"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/lan"
 	"qmesh/internal/network/packet"
-	"qmesh/internal/network/route/called"
+	"qmesh/internal/network/route/dial"
+	"qmesh/internal/network/route/event"
+	"qmesh/internal/network/route/improve"
+	"qmesh/internal/network/route/liveness"
+	"qmesh/internal/network/route/load"
+	"qmesh/internal/network/route/mtu"
+	"qmesh/internal/network/route/peers"
+	"qmesh/internal/network/route/probe"
+	"qmesh/internal/network/route/rank"
+	"qmesh/internal/network/route/search"
+	"qmesh/internal/network/route/self"
+	"qmesh/internal/network/route/send"
+	"qmesh/internal/network/route/survey"
+	"qmesh/internal/network/route/ways"
 	"qmesh/internal/network/timing"
 )
 
@@ -24,286 +37,231 @@ const epoch = 24 * time.Hour
 // A Node is one device's routes. It is not safe for concurrent use. After each call that takes
 // the time, which must never go back, call Flush, and then Tick at the Deadline.
 type Node struct {
-	cfg      Config
-	loopback bool
-	// secret keys the challenges in probes.
-	secret [32]byte
-	site   *lan.Site
-	dir    *directory.Directory
+	view  func() *view.View
+	ev    *event.Context
+	peers *peers.Table
 
-	// now and view are read once, so one event sees one time and one membership.
-	now   time.Duration
-	view  *view.View
-	out   Effects
-	stats Stats
+	ways       *ways.Map
+	crowd      *liveness.Crowd
+	timeouts   *liveness.Timeouts
+	ranking    *rank.Ranking
+	budgets    *load.Budgets
+	handshakes *load.Handshakes
+	strangers  *load.Strangers
+	dialer     *dial.Dialer
+	sender     *send.Sender
+	courier    *send.Courier
+	prober     *probe.Prober
+	mtu        *mtu.Meter
+	address    *self.Address
+	record     *self.Record
+	spares     *search.Spares
+	search     *search.Searcher
+	upgrader   *improve.Upgrader
+	watch      *improve.Watch
+	surveyor   *survey.Surveyor
 
-	peers map[packet.ID]*peer
-	// owners says who answered a challenge at each hop, and presumed who was lately sent to at one where nobody has.
-	owners, presumed map[Hop]*peer
-	// translated holds those of the owners' hops that have an address on the LAN, and lead beyond it.
-	translated map[Hop]bool
-	// busy holds the peers with a search or a measurement under way, and changed those with a new Snapshot.
-	busy, changed []*peer
-	// early holds packets that came from a source before it had proved itself, and proved is set when one has.
-	early  []early
-	proved bool
-	dials  []*dial
-	hails  map[Hop]*lan.Beacon
-
-	// links is the last that was set, and silent its Silent.
-	links   Links
-	silent  map[wire.Key]bool
-	self    self
-	limits  limits
-	callers callers
-	moves   int
-	// crowd counts the neighbours that have a tunnel to this device, and is 0 if they are few.
-	crowd int
-
-	started, deadline, ticked, choresAt, swept time.Duration
+	moves moves
+	early []early
+	// hails holds the addresses that Hail is trying, and the last beacon from each.
+	hails map[Hop]*lan.Beacon
+	// publishers holds where each peer last published its record from.
+	publishers *column.Column[peers.Path]
 }
 
 // New returns the Node of a device that has just started. Call SetPrefixes next.
 func New(cfg Config, now time.Duration) *Node {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{
-		cfg: cfg, loopback: cfg.Listen.Addr().IsLoopback(), secret: randomBytes(cfg.Rand), site: lan.New(cfg.Key, cfg.Log, cfg.Rand),
-		now: epoch + now, view: cfg.View(), stats: Stats{Drops: map[wire.Refusal]uint64{}},
-		peers: map[packet.ID]*peer{}, owners: map[Hop]*peer{}, presumed: map[Hop]*peer{}, translated: map[Hop]bool{}, hails: map[Hop]*lan.Beacon{},
-		limits: newLimits(cfg.Rand.Uint64()), callers: newCallers(), started: epoch + now, deadline: epoch + now,
+	var secret [32]byte
+	for i := range secret {
+		secret[i] = byte(cfg.Rand.Uint32())
 	}
-	n.dir, n.cfg.Saved = directory.New(cfg.Config, n.site, n.now, n.view), nil
-	n.self.called = called.New(n.dir.Called(), len(cfg.Saved) == 0)
+	ev := &event.Context{
+		Key: cfg.Key, Listen: cfg.Listen, Loopback: cfg.Listen.Addr().IsLoopback(), Rand: cfg.Rand, Logger: cfg.Logger,
+		Site: lan.New(cfg.Key, cfg.Log, cfg.Rand), Now: epoch + now, Deadline: epoch + now, View: cfg.View(), Drops: map[wire.Refusal]uint64{},
+	}
+	table, m := peers.NewTable(ev), ways.New(ev)
+	n := &Node{view: cfg.View, ev: ev, peers: table, ways: m, moves: newMoves(), hails: map[Hop]*lan.Beacon{}, publishers: column.New(&table.Slots, peers.Path{})}
+	n.strangers = load.NewStrangers(ev, table, cfg.Rand.Uint64())
+	ev.Dir = directory.New(cfg.Config, ev.Site, ev.Now, ev.View)
+
+	n.crowd = liveness.NewCrowd(ev, table)
+	n.timeouts = liveness.NewTimeouts(ev, m, n.crowd)
+	n.ranking = rank.New(ev, table)
+	n.budgets, n.handshakes = load.NewBudgets(ev, table), load.NewHandshakes(ev)
+	n.dialer = dial.New(ev, table, m, n.timeouts, n.budgets)
+	n.sender = send.New(ev, table, m, n.timeouts, func(p *peers.Peer, pkt packet.Packet) { n.mtu.Sending(p, &pkt) })
+	held, lookups := send.NewHeld(n.sender, cfg.Leased), send.NewLookups(ev, table, m, n.timeouts)
+	n.courier = send.NewCourier(n.sender, n.dialer, held, lookups)
+	n.prober = probe.New(ev, table, m, n.timeouts, n.sender, n.ranking.ShunsHere, secret)
+	n.mtu = mtu.New(ev, table, n.timeouts, n.prober, n.budgets.Limit)
+	n.address = self.NewAddress(ev, table, m, n.prober, n.courier, cfg.Advertise, len(cfg.Saved) == 0)
+	n.record = self.NewRecord(ev, m, n.address, cfg.Uplink, cfg.Source)
+	n.spares = search.NewSpares(ev, table, m, n.timeouts, n.sender, lookups, n.prober)
+	n.search = search.New(ev, table, m, search.Needs{
+		Timeouts: n.timeouts, Crowd: n.crowd, Ranking: n.ranking, Sender: n.sender, Held: held, Lookups: lookups, Prober: n.prober, Spares: n.spares,
+		Explorer: search.NewExplorer(ev, table, m, n.ranking, n.prober, n.spares, n.address.Whereabouts),
+	})
+	n.upgrader = improve.NewUpgrader(ev, table, m, n.timeouts, n.ranking, n.dialer, n.prober, n.search, n.address)
+	n.watch = improve.NewWatch(n.upgrader, lookups)
+	n.surveyor = survey.New(ev, table, m, survey.Needs{
+		Timeouts: n.timeouts, Ranking: n.ranking, Lookups: lookups, Prober: n.prober, Search: n.search, Detours: n.spares.Detours, Recovered: n.upgrader.Hasten,
+	})
 	return n
 }
 
-// begin starts an event.
-func (n *Node) begin(now time.Duration) {
-	n.now, n.view = epoch+now, n.cfg.View()
-	n.dir.At(n.now, n.view)
+// At gives the time and reads the view again. Every event starts so, and so should a question.
+func (n *Node) At(now time.Duration) *Node {
+	n.ev.Now, n.ev.View = epoch+now, n.view()
+	n.ev.Dir.At(n.ev.Now, n.ev.View)
+	return n
 }
 
 // Flush ends an event, and returns its effects.
 func (n *Node) Flush() Effects {
+	ev, site := n.ev, n.ev.Site
 	for again := true; again; {
-		n.wake(n.dir.Flush())
-		again = n.serveDirectory(path{})
+		ev.Wake(ev.Dir.Flush())
+		again = n.serveDirectory(peers.Path{})
 	}
-	if n.proved && len(n.early) > 0 {
-		n.wake(n.now)
+	if n.peers.Proved && len(n.early) > 0 {
+		ev.Wake(ev.Now)
 	}
-	report := (n.site.Changed || n.site.BordersChanged) && n.due(n.site.ReportAt())
-	if n.dir.Outranked() || report && n.site.BordersChanged {
-		n.review(timing.Settle)
+	if ev.Dir.Outranked() {
+		ev.Review(timing.Settle)
 	}
-	if report {
-		n.out.Changed = true
-		n.site.Reported(n.now)
+	if changed := site.Changed || site.BordersChanged; changed && ev.Due(site.ReportAt()) {
+		if site.BordersChanged {
+			ev.Review(timing.Settle)
+		}
+		ev.Out.Changed = true
+		site.Reported(ev.Now)
 	}
-	for _, p := range n.changed {
-		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
+	for _, p := range n.peers.Touched() {
+		ev.Out.Snapshots = append(ev.Out.Snapshots, n.snapshot(p))
 	}
-	n.keepToBudgets()
-	n.noteContacts()
-	out := n.out
-	n.out, n.changed = Effects{}, nil
+	n.budgets.Enforce()
+	n.address.Sending()
+	out := ev.Out
+	ev.Out = Effects{}
 	return out
+}
+
+func (n *Node) snapshot(p *peers.Peer) Snapshot {
+	s := Snapshot{
+		Key: p.Key, Limit: p.Limit, Relayed: p.Path.Relayed(), Hops: slices.Clone(p.Proven()), Gone: n.peers.Find(p.Key) != p,
+		Turn: n.crowd.Turn(p), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
+	}
+	if !n.search.Searching(p) {
+		s.Hop, s.Relays = p.Path.Hop, slices.Clone(p.Path.Through())
+	}
+	return s
 }
 
 // serveDirectory empties its outbox, and reports whether that may have led to more.
 // back is the way by which the message that it has just been given came.
-func (n *Node) serveDirectory(back path) bool {
-	out := n.dir.Out
-	n.dir.Out = directory.Outbox{}
+func (n *Node) serveDirectory(back peers.Path) bool {
+	ev, out := n.ev, n.ev.Dir.Out
+	ev.Dir.Out = directory.Outbox{}
 	for _, m := range out.Messages {
-		p := n.peer(m.To)
-		if p == nil {
-			continue
-		}
-		message := n.message(p, m.Channel, m.Body)
-		if m.Channel == packet.Lookups {
-			n.stats.Lookups++
-		}
-		switch {
-		case m.Way == directory.ByRoute && n.view.Known(n.cfg.Key):
-			n.sendControl(p, message)
-		case m.Way == directory.ByRoute: // no relay serves a stranger
-			n.try(p, message, false)
-		case m.Way == directory.ToPublisher:
-			n.sendOn(p, p.publisher, message)
-		default:
-			n.sendOn(p, back, message)
-		}
-		if m.Way == directory.Accept {
-			p.publisher = back
+		if p := n.peers.Get(m.To); p != nil {
+			n.sendForDirectory(p, m, back)
 		}
 	}
 	for _, key := range out.Learned {
-		n.learned(key)
+		if p := n.peers.Find(key); p != nil {
+			if n.search.Learned(p); !n.search.Busy(p) {
+				n.courier.Located(p)
+			}
+		}
 	}
-	if !n.loopback {
-		n.out.Resolves = append(n.out.Resolves, out.Resolve...)
+	if !ev.Loopback {
+		ev.Out.Resolves = append(ev.Out.Resolves, out.Resolve...)
 	}
 	if out.Save != nil {
-		n.out.Save = out.Save
+		ev.Out.Save = out.Save
 	}
-	n.out.Changed = n.out.Changed || out.Changed
+	ev.Out.Changed = ev.Out.Changed || out.Changed
 	return len(out.Messages)+len(out.Learned) > 0
 }
 
-// Deadline is when Tick is next due.
-func (n *Node) Deadline() time.Duration { return n.deadline - epoch }
-
-// wake brings the Deadline forward. A tick visits every busy peer, so with many it comes less often.
-func (n *Node) wake(at time.Duration) {
-	n.deadline = min(n.deadline, max(at, n.now, n.ticked+time.Duration(len(n.busy))*50*time.Microsecond))
-}
-
-// due reports whether a time has come, and otherwise arranges to wake for it.
-func (n *Node) due(at time.Duration) bool {
-	if at > n.now+timing.Grain {
-		n.wake(at)
+func (n *Node) sendForDirectory(p *peers.Peer, m directory.Message, back peers.Path) {
+	if m.Channel == packet.Lookups {
+		n.ev.Lookups++
 	}
-	return at <= n.now+timing.Grain
+	switch message := n.ev.Message(p.Key, m.Channel, m.Body); {
+	case m.Way == directory.ByRoute && n.ev.IsMember():
+		n.courier.Send(p, message)
+	case m.Way == directory.ByRoute: // no relay serves a stranger
+		n.courier.Try(p, message, false)
+		n.upgrader.TryUDP(p)
+	case m.Way == directory.ToPublisher:
+		n.sender.On(p, *n.publishers.Read(p.Slot), message)
+	default:
+		n.sender.On(p, back, message)
+	}
+	if m.Way == directory.Accept {
+		*n.publishers.Edit(p.Slot) = back
+	}
 }
 
-// review brings the next round of chores forward.
-func (n *Node) review(within time.Duration) {
-	n.choresAt = min(n.choresAt, n.now+within)
-	n.wake(n.choresAt)
-}
+// Deadline is when Tick is next due.
+func (n *Node) Deadline() time.Duration { return n.ev.Deadline - epoch }
 
 // Tick does what is due.
 func (n *Node) Tick(now time.Duration) {
-	n.begin(now)
-	n.deadline, n.ticked = pace.Never, n.now
-	if n.due(n.choresAt) {
-		n.choresAt = n.now + timing.Chores
+	ev := n.At(now).ev
+	ev.Deadline, ev.TickedAt = pace.Never, ev.Now
+	if ev.Due(ev.ChoresAt) {
+		ev.ChoresAt = ev.Now + timing.Chores
 		n.chores()
-		n.wake(n.choresAt)
+		ev.Wake(ev.ChoresAt)
 	}
 	n.replayEarly()
-	n.serveBusy()
-	if !n.loopback && n.due(n.site.Deadline()) {
-		n.broadcast(n.site.Announce(n.now))
-		n.wake(n.site.Deadline())
-	}
-}
-
-func (n *Node) broadcast(beacon packet.Packet, ok bool) {
-	if ok && !n.loopback {
-		n.out.Broadcasts = append(n.out.Broadcasts, beacon)
-		for _, addr := range n.site.BeyondBroadcast(n.view) {
-			n.sendWhole(Hop{Addr: addr}, beacon)
-		}
+	n.peers.VisitBusy(func(p *peers.Peer) {
+		n.mtu.Tend(p)
+		n.watch.Tend(p)
+		n.surveyor.Tend(p)
+		n.search.Tend(p)
+	}, func(p *peers.Peer) bool {
+		return n.mtu.Busy(p) || n.watch.Busy(p) || n.surveyor.Busy(p) || n.search.Busy(p)
+	})
+	if !ev.Loopback && ev.Due(ev.Site.Deadline()) {
+		ev.Broadcast(ev.Site.Announce(ev.Now))
+		ev.Wake(ev.Site.Deadline())
 	}
 }
 
 func (n *Node) chores() {
-	n.dir.Review()
-	n.countCrowd()
-	n.forgetCallers()
-	n.describe()
-	n.askForCall()
-	if own := n.findOwnWayOut(); own != n.self.ownWayOut {
-		n.self.ownWayOut, n.out.Changed = own, true
-	}
-	n.choresAt = n.dir.Chores(n.choresAt)
-	n.site.Expire(n.now)
-	if n.now-n.swept > timing.Sweep {
-		n.sweep(timing.StrangerIdle)
+	ev := n.ev
+	ev.Dir.Review()
+	n.crowd.Count()
+	n.handshakes.Forget()
+	n.record.Describe()
+	n.address.AskForCall()
+	n.record.CheckWayOut()
+	ev.ChoresAt = ev.Dir.Chores(ev.ChoresAt)
+	ev.Site.Expire(ev.Now)
+	if n.peers.SweepIfDue() {
+		clear(n.hails)
 	}
 }
 
 // ViewChanged prompts the Node to publish its address to any new holders, and to move tunnels off
 // removed relays. Barring a key needs no call: every packet is checked against the view.
 func (n *Node) ViewChanged(now time.Duration) {
-	n.begin(now)
-	for _, p := range n.sorted(func(p *peer) bool { return n.crossesBarred(p.path) || slices.ContainsFunc(p.left, n.leftBarred) }) {
-		if n.leaveBarred(p); p.path != (path{}) {
-			n.resendLeft(p)
+	n.At(now)
+	for _, p := range n.peers.Sorted(func(p *peers.Peer) bool { return n.peers.CrossesBarred(p.Path) || n.spares.LeftBarred(p) }) {
+		if n.search.LeaveBarred(p); !p.Path.None() {
+			n.spares.ResendLeft(p)
 		}
 	}
-	if n.dir.Outdated() {
-		n.review(timing.Settle)
+	if n.ev.Dir.Outdated() {
+		n.ev.Review(timing.Settle)
 	}
 }
 
-// Unsaved returns the cache if it has changed since it was last in Effects.
-func (n *Node) Unsaved() []byte { return n.dir.Unsaved() }
-
-// Route says how a peer is reached.
-func (n *Node) Route(key wire.Key) Route {
-	p := n.find(key)
-	if p == nil || n.kind(p) == None {
-		return Route{Kind: None}
-	}
-	first, r := n.firstHop(p), Route{Kind: n.kind(p), RTT: time.Duration(p.rtt)}
-	if first != p {
-		r.Relay = first.key
-	}
-	r.Addr, r.MaxPacket = first.path.Addr, first.mtu.limit
-	return r
+// Resolved takes the addresses of a name from Effects.Resolves.
+func (n *Node) Resolved(now time.Duration, host string, ips []netip.Addr) {
+	n.At(now).ev.Dir.Resolved(host, ips)
 }
-
-// At gives the time and reads the view again, ahead of a question.
-func (n *Node) At(now time.Duration) *Node { n.begin(now); return n }
-
-// Surroundings says what links can be chosen from. Nearby includes strangers, and no barred key.
-func (n *Node) Surroundings() directory.Surroundings {
-	servers := n.dir.Servers()
-	return directory.Surroundings{
-		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), LANs: n.site.LANs(n.view),
-		Hubs: n.hubs(), Uplinks: n.dir.Uplinks(), FormerHubs: n.dir.FormerHubs(), Unrecorded: n.dir.Unrecorded(),
-		Servers: servers, Unadvertised: n.dir.Unadvertised(servers), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
-	}
-}
-
-// Partners lists the peers with which a tunnel is in use, the most lately heard first.
-func (n *Node) Partners() (keys []wire.Key) {
-	partners := n.sorted(func(p *peer) bool { return n.now-min(p.usedAt, p.heard) < timing.Idle && !n.view.IsBarred(p.key) })
-	slices.SortStableFunc(partners, func(a, b *peer) int { return cmp.Compare(b.heard, a.heard) })
-	for _, p := range partners {
-		keys = append(keys, p.key)
-	}
-	return keys
-}
-
-// hubs lists the vouchers that say that anyone can reach them, this device included.
-// The order is the log's, but that those with a TCP endpoint come first.
-func (n *Node) hubs() (hubs []wire.Key) {
-	var rest []wire.Key
-	for _, key := range lists.Filter(n.dir.OpenOrSelf(), n.view.Roster.Authority().IsVoucher) {
-		open, endpoints := n.dir.Open(key), n.dir.Endpoints(key)
-		if key == n.cfg.Key {
-			open, endpoints = n.isOpen(), n.cfg.Advertise
-		}
-		switch {
-		case !open || n.view.IsBarred(key):
-		case directory.OffersTCP(endpoints):
-			hubs = append(hubs, key)
-		default:
-			rest = append(rest, key)
-		}
-	}
-	return append(hubs, rest...)
-}
-
-// Hints returns addresses for up to limit vouchers, for an invitation.
-func (n *Node) Hints(limit int) []directory.Hint {
-	return n.dir.Hints(directory.Location{Open: n.isOpen(), Advertised: n.cfg.Advertise, Addrs: n.localAddrs()}, limit)
-}
-
-// Stats returns the counters.
-func (n *Node) Stats() Stats {
-	s := n.stats
-	s.Addrs, s.Open, s.Twins = n.whereabouts(), n.self.open, n.dir.Twins()
-	s.Drops, s.Routes = maps.Clone(s.Drops), map[Kind]int{}
-	for _, p := range n.peers {
-		s.Routes[n.kind(p)]++
-	}
-	delete(s.Routes, None)
-	return s
-}
-
-func (n *Node) drop(reason wire.Refusal) { n.stats.Drops[reason]++ }

@@ -8,6 +8,9 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/lan"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route/event"
+	"qmesh/internal/network/route/peers"
+	"qmesh/internal/network/route/probe"
 	"qmesh/internal/network/timing"
 )
 
@@ -22,64 +25,71 @@ const maxEarly = 128
 
 // Receive takes a packet. A Message must have been authenticated, and then owns its body.
 func (n *Node) Receive(now time.Duration, from Hop, pkt packet.Packet) {
-	n.begin(now)
-	if !n.loopback || from.Addr.Addr().IsLoopback() {
-		n.receive(early{n.now, from, pkt}, true)
+	if ev := n.At(now).ev; !ev.Loopback || from.Addr.Addr().IsLoopback() {
+		n.receive(early{ev.Now, from, pkt}, true)
 		n.replayEarly()
 	}
 }
 
+// namesSender reports whether a packet says who sent it, which need not be its address's last owner.
+func namesSender(pkt *packet.Packet) bool {
+	return pkt.Type == packet.Message || pkt.Type == packet.Beacon
+}
+
 // receive takes off the headers of the relays that a packet has crossed, and acts on what is left.
 func (n *Node) receive(arrival early, first bool) {
-	pkt, owner := arrival.packet, n.owners[arrival.from]
-	trail := pkt.Relays[:pkt.Crossed()]
+	pkt, owner := arrival.packet, n.peers.Owner(arrival.from)
+	straight, trail := len(pkt.Relays) == 0, pkt.Relays[:pkt.Crossed()]
 	pkt.Relays = pkt.Relays[len(trail):]
-	here, from := len(pkt.Relays) == 0, path{Hop: arrival.from}
-	switch selfNamed := pkt.Type == packet.Message || pkt.Type == packet.Beacon; {
+	switch from := (peers.Path{Hop: arrival.from}); {
 	case pkt.Type == packet.Malformed:
-		n.drop(wire.ErrMalformed)
-	case selfNamed && here && len(trail) == 0: // the sender need not be the address's last owner
+		n.ev.Drop(wire.ErrMalformed)
+	case straight && namesSender(&pkt):
 		n.arrive(pkt, from, owner)
-	case owner == nil && here && pkt.Type == packet.Who && len(trail) == 0: // neither end knows the other
-		n.arrive(pkt, from, n.presumed[arrival.from])
+	case straight && owner == nil && pkt.Type == packet.Who: // neither end knows the other
+		n.arrive(pkt, from, n.peers.Presumed(arrival.from))
 	case owner == nil:
 		n.wait(arrival, first)
-	case !n.admit(owner):
-	case !here:
-		n.hear(owner, nil)
-		n.forward(pkt, owner, trail)
-	case len(trail) == 0:
+	case !n.strangers.Admit(owner):
+	case straight:
 		n.arrive(pkt, from, owner)
-	case !owner.invited && !n.view.Known(owner.key):
-		n.drop(wire.ErrStranger)
+	case len(pkt.Relays) > 0:
+		n.hear(owner, nil)
+		n.sender.Forward(pkt, owner, trail)
+	case !owner.Invited && !n.ev.View.Known(owner.Key):
+		n.ev.Drop(wire.ErrStranger)
 	default:
 		n.hear(owner, nil)
-		from = path{relays: [packet.MaxRelays]packet.ID{packet.IDOf(owner.key)}}
-		for i, h := range trail[:len(trail)-1] {
-			from.relays[i+1] = packet.IDOf(h.Key)
-		}
-		origin := trail[len(trail)-1].Key
-		sender := n.peers[packet.IDOf(origin)]
-		if sender == nil && !selfNamed {
-			n.askWho(from, origin, &pkt)
-			return
-		}
+		n.arriveByRelays(pkt, owner, trail)
+	}
+}
+
+// arriveByRelays takes a packet that is for this device from its last relay. trail names those behind that one, and then the sender.
+func (n *Node) arriveByRelays(pkt packet.Packet, last *peers.Peer, trail []packet.Header) {
+	from := peers.Path{Relays: [packet.MaxRelays]packet.ID{packet.IDOf(last.Key)}}
+	for i, h := range trail[:len(trail)-1] {
+		from.Relays[i+1] = packet.IDOf(h.Key)
+	}
+	origin := trail[len(trail)-1].Key
+	if sender := n.peers.ByID(packet.IDOf(origin)); sender != nil || namesSender(&pkt) {
 		n.arrive(pkt, from, sender)
+	} else {
+		n.askWho(from, origin, &pkt)
 	}
 }
 
 // arrive takes a packet that is for this device. Its sender is only where it seems to come from, so that decides
 // no more than where to deliver what authenticates itself.
-func (n *Node) arrive(pkt packet.Packet, from path, sender *peer) {
+func (n *Node) arrive(pkt packet.Packet, from peers.Path, sender *peers.Peer) {
 	switch {
 	case pkt.Type == packet.Message:
 		n.receiveMessage(pkt, from)
 	case pkt.Type == packet.Beacon:
 		n.receiveBeacon(pkt.Body, from)
-	case pkt.Type == packet.Sealed || sender == nil || !n.admit(sender):
+	case pkt.Type == packet.Sealed, sender == nil, !n.strangers.Admit(sender):
 	case pkt.Type == packet.Who:
-		if n.allowSource(from) {
-			n.ping(sender, from, probe{Opening: true})
+		if n.strangers.AllowSource(from) {
+			n.prober.Ping(sender, from, probe.Probe{Opening: true})
 		}
 	default:
 		n.hear(sender, &pkt)
@@ -87,10 +97,10 @@ func (n *Node) arrive(pkt packet.Packet, from path, sender *peer) {
 	}
 }
 
-func (n *Node) deliver(p *peer, pkt packet.Packet) {
+func (n *Node) deliver(p *peers.Peer, pkt packet.Packet) {
 	if !pkt.Sample {
-		pkt.From = p.key
-		n.out.Delivered = append(n.out.Delivered, pkt)
+		pkt.From = p.Key
+		n.ev.Out.Delivered = append(n.ev.Out.Delivered, pkt)
 	}
 }
 
@@ -99,7 +109,7 @@ func (n *Node) deliver(p *peer, pkt packet.Packet) {
 func (n *Node) wait(arrival early, first bool) {
 	pkt := &arrival.packet
 	if first {
-		n.askWho(path{Hop: arrival.from}, wire.Key{}, pkt)
+		n.askWho(peers.Path{Hop: arrival.from}, wire.Key{}, pkt)
 		pkt.Body, pkt.Relays = bytes.Clone(pkt.Body), slices.Clone(pkt.Relays)
 	}
 	if pkt.Sample {
@@ -107,27 +117,27 @@ func (n *Node) wait(arrival early, first bool) {
 	}
 	if len(n.early) == maxEarly {
 		n.early = slices.Delete(n.early, 0, 1)
-		n.drop(ErrUnknownSource)
+		n.ev.Drop(ErrUnknownSource)
 	}
 	n.early = append(n.early, arrival)
 }
 
 // askWho asks the source of a packet to probe this device. If it came through relays, origin is the ID that they gave.
-func (n *Node) askWho(from path, origin wire.Key, pkt *packet.Packet) {
-	if pkt.Type != packet.Who && n.mayAskWho(from, packet.IDOf(origin)) {
-		n.sendOn(&peer{key: origin}, from, packet.Packet{Type: packet.Who})
+func (n *Node) askWho(from peers.Path, origin wire.Key, pkt *packet.Packet) {
+	if pkt.Type != packet.Who && n.strangers.MayAskWho(from, packet.IDOf(origin)) {
+		n.sender.On(&peers.Peer{Key: origin}, from, packet.Packet{Type: packet.Who})
 	}
 }
 
 // replayEarly passes on the early packets whose hops have proved themselves, and drops the old.
 func (n *Node) replayEarly() {
-	overdue := func(e early) bool { return n.now-e.at > timing.Early }
-	for n.proved || len(n.early) > 0 && overdue(n.early[0]) {
+	overdue := func(e *early) bool { return n.ev.Now-e.at > timing.Early }
+	for n.peers.Proved || len(n.early) > 0 && overdue(&n.early[0]) {
 		waiting := n.early
-		n.early, n.proved = nil, false
+		n.early, n.peers.Proved = nil, false
 		for _, e := range waiting {
-			if overdue(e) {
-				n.drop(ErrUnknownSource)
+			if overdue(&e) {
+				n.ev.Drop(ErrUnknownSource)
 			} else {
 				n.receive(e, false)
 			}
@@ -135,49 +145,27 @@ func (n *Node) replayEarly() {
 	}
 }
 
-// sendWhole sends a packet of this package's own, which is never split.
-func (n *Node) sendWhole(to Hop, pkt packet.Packet) {
-	n.out.Sends = append(n.out.Sends, Send{Hop: to, Limit: packet.MaxSize, Packet: pkt})
-}
-
-func (n *Node) receiveMessage(pkt packet.Packet, from path) {
-	p := n.insert(pkt.From, false)
+func (n *Node) receiveMessage(pkt packet.Packet, from peers.Path) {
+	p := n.peers.GetCaller(pkt.From)
 	switch {
-	case n.view.IsBarred(pkt.From):
-		n.drop(wire.ErrBarred)
+	case n.ev.View.IsBarred(pkt.From):
+		n.ev.Drop(wire.ErrBarred)
 		return
 	case p == nil:
-		n.drop(wire.ErrStranger)
+		n.ev.Drop(wire.ErrStranger)
 		return
-	case !n.admit(p):
+	case !n.strangers.Admit(p):
 		return
 	}
-	n.noteCaller(p, from)
-	n.noteCall(from)
-	if from.udp() && !n.shuns(p) { // UDP has won any race
-		p.heardByUDP = n.now
-		n.hangUpAll(func(d *dial) bool {
-			unanswered := d.first != nil && pkt.Channel == packet.Probes // the answer itself may be lost
-			return d.key == p.key && (d.hop.Stream == 0 && !unanswered || n.keepsToUDP(p))
-		})
-	}
-	if d := n.findDial(from.Hop); d != nil && from.Stream != 0 {
-		d.heard = n.now
-	}
-	if pkt.Channel != packet.Probes && pkt.Channel != packet.Echoes {
-		n.follow(p, from, &pkt)
-	}
-	if forTunnel(&pkt) {
-		n.tellCrowd(p)
-	}
+	n.follow(p, from, &pkt)
 	var err error
-	switch member := n.view.Known(p.key); {
+	switch member := n.ev.View.Known(p.Key); {
 	case pkt.Channel == packet.Probes:
 		err = n.receiveProbe(p, pkt.Body, from)
 	case pkt.Channel == packet.Lookups && member:
-		err = n.dir.ReceiveLookup(p.key, pkt.Body)
-	case pkt.Channel == packet.Records && (member || p.invited):
-		err = n.dir.ReceiveRecords(p.key, pkt.Body)
+		err = n.ev.Dir.ReceiveLookup(p.Key, pkt.Body)
+	case pkt.Channel == packet.Records && (member || p.Invited):
+		err = n.ev.Dir.ReceiveRecords(p.Key, pkt.Body)
 		n.serveDirectory(from)
 	case pkt.Channel <= packet.Records:
 		err = wire.ErrStranger
@@ -187,76 +175,90 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 		err = wire.ErrNeedsUpgrade
 	}
 	if err != nil {
-		n.drop(wire.Reason(err))
+		n.ev.Drop(wire.Reason(err))
 	}
 }
 
 // follow notes the way by which a message came. If that is not the peer's path it is only
 // challenged, since the message may be a replay. Control traffic needs no relayed path.
-func (n *Node) follow(p *peer, from path, pkt *packet.Packet) {
-	p.back, p.backAt, p.owed = from, n.now, 0
+func (n *Node) follow(p *peers.Peer, from peers.Path, pkt *packet.Packet) {
+	byUDP := from.UDP() && !n.ranking.Shuns(p)
+	n.handshakes.Heard(p.Key, from.Hop, byUDP)
+	n.address.Heard(from)
 	switch {
-	case from == p.path:
-		n.hear(p, pkt)
-	case (from.direct() || forTunnel(pkt)) && n.mayChallenge(p):
-		n.challenge(p, from, probe{})
+	case byUDP:
+		p.HeardByUDP = n.ev.Now
+		n.dialer.HeardByUDP(p, pkt.Channel == packet.Probes)
+	case from.Stream != 0:
+		n.dialer.Heard(from.Hop)
 	}
-}
-
-// mayChallenge keeps a run of messages from drawing a challenge each.
-func (n *Node) mayChallenge(p *peer) bool { return n.now-p.challengedAt >= timing.MinTimeout }
-
-// hear notes a packet from p. pkt is nil if it is only passing through.
-func (n *Node) hear(p *peer, pkt *packet.Packet) {
-	p.heard = n.now
-	if d := n.findDial(p.path.Hop); d != nil {
-		d.heard = n.now
-	}
-	if control := pkt != nil && !forTunnel(pkt); control && p.path.relayed() {
-		return // an answer comes back the way that its question went, while the peer's tunnel may use a dead relay
-	}
-	p.unanswered = 0
-	if p.search != nil && p.search.rounds == 0 && p.path != (path{}) && !p.lost {
-		p.search, p.held = nil, nil
-	}
-	if pkt != nil && forTunnel(pkt) {
-		p.usedAt, p.starving, p.oneWay = n.now, 0, p.oneWay && pkt.Keepalive()
-	}
-}
-
-func (n *Node) receiveBeacon(body []byte, from path) {
-	b, err := wire.Decode[lan.Beacon](body)
-	if err != nil || !from.udp() {
-		n.drop(wire.ErrMalformed)
+	if pkt.Channel == packet.Probes || pkt.Channel == packet.Echoes {
 		return
 	}
-	if b.Key == n.cfg.Key || n.view.IsBarred(b.Key) || !n.allowSource(from) {
+	switch n.courier.Heard(p, from); {
+	case from == p.Path:
+		n.hear(p, pkt)
+	case (from.Direct() || event.ForTunnel(pkt)) && n.prober.MayChallenge(p):
+		n.prober.Challenge(p, from, probe.Probe{})
+	}
+	if !event.ForTunnel(pkt) {
+		return
+	}
+	if size := n.crowd.Questioned(p); size > 0 {
+		n.prober.Send(p, p.Path, probe.Message{Crowd: probe.Crowd(size)})
+	}
+}
+
+// hear notes a packet from a peer. pkt is nil if it is only passing through.
+func (n *Node) hear(p *peers.Peer, pkt *packet.Packet) {
+	p.Heard = n.ev.Now
+	n.dialer.Heard(p.Path.Hop)
+	switch {
+	case pkt != nil && event.ForTunnel(pkt):
+		p.UsedAt = n.ev.Now
+		n.watch.Heard(p)
+		n.search.Heard(p, !pkt.Keepalive())
+	case pkt == nil, !p.Path.Relayed(): // an answer comes back the way that its question went, while the peer's tunnel may use a dead relay
+		n.search.Heard(p, false)
+	}
+}
+
+func (n *Node) receiveBeacon(body []byte, from peers.Path) {
+	ev := n.ev
+	b, err := wire.Decode[lan.Beacon](body)
+	switch {
+	case err != nil, !from.UDP():
+		ev.Drop(wire.ErrMalformed)
+		return
+	case b.Key == ev.Key, ev.View.IsBarred(b.Key), !n.strangers.AllowSource(from):
 		return
 	}
 	if _, hailed := n.hails[from.Hop]; hailed {
 		n.hails[from.Hop] = new(b)
 	}
-	if n.translated[from.Hop] { // its sender is no neighbour
+	if n.peers.Translated(from.Hop) { // its sender is no neighbour
 		if b.Ask == lan.AskAddress {
-			n.sendWhole(from.Hop, n.site.Beacon(lan.AskNobody, 0))
+			ev.SendWhole(from.Hop, ev.Site.Beacon(lan.AskNobody, 0))
 		}
 		return
 	}
-	if reply, ok := n.site.Hear(n.now, n.view, b, from.Addr); ok {
-		n.sendWhole(from.Hop, reply)
+	if reply, ok := ev.Site.Hear(ev.Now, ev.View, b, from.Addr); ok {
+		ev.SendWhole(from.Hop, reply)
 	}
-	if n.site.Foreign(b) || !n.onLAN(from) {
+	if ev.Site.Foreign(b) || !n.peers.OnLAN(from) {
 		return
 	}
-	n.wake(n.site.Deadline())
+	ev.Wake(ev.Site.Deadline())
 	if b.Ask == lan.UplinkBack {
-		if !n.hasNewWay() {
-			n.self.newWay, n.self.newWayAt = b.Key, n.now
+		if _, has := n.ways.NewWay(); !has {
+			n.ways.SetNewWay(b.Key)
 		}
-		n.recheckOnReturn()
+		n.recheck(true)
 	}
 	// A peer that is in use, and is now on the LAN, should leave the uplink at once.
-	if p := n.find(b.Key); p != nil && (p.searching() || p.path != path{} && p.path != from) {
-		n.challenge(p, from, probe{Opening: true})
+	switch p := n.peers.Find(b.Key); {
+	case p == nil:
+	case n.search.Searching(p), !p.Path.None() && p.Path != from:
+		n.prober.Challenge(p, from, probe.Probe{Opening: true})
 	}
 }

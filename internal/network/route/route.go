@@ -1,24 +1,38 @@
 // Package route decides how a device's packets reach each other device: over the LAN, through
 // a punched NAT, by a relay or over TCP. It is pure: packets and time go in, Effects come out,
 // and the same inputs and seed give the same Effects. Package transport runs it on sockets.
+//
+// A Node only joins the parts, which are the packages below it. The first two hold facts that any part may read.
+//
+//	event     the time, the view, the LAN, the directory and the outbox of one call
+//	peers     each peer's path, and the hops at which it has proved to be
+//
+//	ways      at which addresses, and by which relays, a peer may be reached
+//	liveness  how long it may take to answer
+//	rank      which of two paths is the better
+//	load      what a hub, and a stranger, may cost
+//	dial      TCP connections
+//	send      how a packet leaves, whether this device's or another's
+//	probe     the challenges that prove a path
+//	mtu       the largest packet that a path takes
+//	self      how others can reach this device, and its record
+//	search    how a tunnel finds a path, and its spare ones
+//	improve   how it leaves a path that is roundabout or withholds data
+//	survey    how it leaves one that is slow or lossy
 package route
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
-	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route/event"
 )
 
 // Reasons for dropping a packet, beside those of package wire.
-const (
-	ErrNoRoute       wire.Refusal = "no-route"
-	ErrUnknownSource wire.Refusal = "unknown-source"
-)
+const ErrNoRoute, ErrUnknownSource = event.ErrNoRoute, event.ErrUnknownSource
 
 // Config is what New needs.
 type Config struct {
@@ -41,68 +55,15 @@ type Config struct {
 // Links is how a device stands to the peers that it hears from anyway.
 type Links = directory.Links
 
-// A Hop is the next machine: a UDP address, or the far end of a numbered TCP connection.
-type Hop struct {
-	Addr   netip.AddrPort
-	Stream uint64
-}
-
-// A Send is a packet for a hop. Larger ones than Limit are to be split.
-type Send struct {
-	Hop    Hop
-	Limit  int
-	Packet packet.Packet
-	// Relayed is set if it is another member's.
-	Relayed bool
-}
-
-// A Dial asks for a TLS connection to a key, which is to end in Connected or Disconnected.
-type Dial struct {
-	Key wire.Key
-	directory.Target
-	// Within is how long the far machine has to take the connection. One that does before Soonest is some nearer machine.
-	Within, Soonest time.Duration
-}
-
-// A Snapshot is all that is needed to pass one peer's tunnel and link packets without the Node.
-type Snapshot struct {
-	Key wire.Key
-	// Packets go to Hop, or else through Relays, the nearest first. Neither is set while the route is in doubt.
-	Hop    Hop
-	Relays []packet.ID
-	Limit  int
-	// Relayed is set if the route has relays, in doubt or not.
-	Relayed bool
-	Way     packet.Way
-	// Hops lists where the peer has proved to be.
-	Hops []Hop
-	// Turn is the least time between two questions to the peer about a tunnel, if it is crowded.
-	Turn time.Duration
-	// Gone is set once the peer is forgotten.
-	Gone bool
-}
-
-// Effects is what a Node wants done.
-type Effects struct {
-	Sends      []Send
-	Broadcasts []packet.Packet
-	Dials      []Dial
-	// Hangups lists connections to close, and with no Stream the dials to abandon.
-	Hangups []Hop
-	// Resends follow the removal of a relay.
-	Resends []Resend
-	// Resolves lists host names, for Resolved.
-	Resolves []string
-	// Delivered holds the messages, and the tunnel and link packets, that are for this device.
-	// Only Receive and Tick deliver any.
-	Delivered []packet.Packet
-	// Snapshots replace the earlier ones of the same keys.
-	Snapshots []Snapshot
-	// Changed is set when Surroundings may have changed.
-	Changed bool
-	// Save is the cache to pass as Saved next time, if it has changed.
-	Save []byte
-}
+// A Node's caller carries out its effects by these names. Package event describes them.
+type (
+	Effects  = event.Effects
+	Hop      = event.Hop
+	Send     = event.Send
+	Dial     = event.Dial
+	Snapshot = event.Snapshot
+	Resend   = event.Resend
+)
 
 // A Kind is a way of reaching a peer.
 type Kind string
@@ -140,11 +101,4 @@ type Stats struct {
 	Drops           map[wire.Refusal]uint64
 	// Twins lists the keys, this device's own included, that two daemons were seen to use at once.
 	Twins []wire.Key
-}
-
-func randomBytes(r *rand.Rand) (b [32]byte) {
-	for i := range b {
-		b[i] = byte(r.Uint32())
-	}
-	return b
 }

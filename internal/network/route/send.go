@@ -1,218 +1,144 @@
 package route
 
 import (
-	"slices"
+	"fmt"
+	"net/netip"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/lan"
 	"qmesh/internal/network/packet"
-	"qmesh/internal/network/timing"
+	"qmesh/internal/network/route/event"
+	"qmesh/internal/network/route/peers"
+	"qmesh/internal/network/route/probe"
 )
-
-// Control traffic uses only what already stands: the LAN, links, and the paths between hubs. Sending
-// it probes nothing and dials nothing, so its cost is the same whatever has failed.
-
-func (n *Node) message(p *peer, channel packet.Channel, body []byte) packet.Packet {
-	return packet.Packet{Type: packet.Message, From: n.cfg.Key, To: p.key, Channel: channel, Body: body}
-}
 
 // Send sends a message. Delivery is not assured.
 func (n *Node) Send(now time.Duration, to wire.Key, channel packet.Channel, body []byte) {
-	n.SendPacket(now, to, packet.Packet{Type: packet.Message, From: n.cfg.Key, To: to, Channel: channel, Body: body})
+	n.SendPacket(now, to, n.ev.Message(to, channel, body))
 }
 
 // SendPacket is Send for a message, or a Tunnel or Link packet.
 func (n *Node) SendPacket(now time.Duration, to wire.Key, pkt packet.Packet) {
-	n.begin(now)
-	switch p := n.peer(to); {
+	switch p := n.At(now).peers.Get(to); {
 	case len(pkt.Body) > packet.MaxMessage:
-		n.drop(wire.ErrOversized)
+		n.ev.Drop(wire.ErrOversized)
 	case p == nil:
-		n.drop(ErrNoRoute)
+		n.ev.Drop(ErrNoRoute)
 	case pkt.Channel == packet.Echoes:
-		n.sendOn(p, p.path, pkt)
-	case forTunnel(&pkt):
-		n.sendTunnel(p, pkt)
-	case pkt.Type == packet.Link && p.path.direct():
-		n.write(p, p.path.Hop, pkt)
+		n.sender.On(p, p.Path, pkt)
+	case event.ForTunnel(&pkt):
+		if n.search.Send(p, pkt); !n.search.Busy(p) {
+			n.mindPath(p, &pkt)
+		}
+	case pkt.Type == packet.Link && p.Path.Direct():
+		n.sender.Write(p, p.Path.Hop, pkt)
 	default:
-		n.sendControl(p, pkt)
+		n.courier.Send(p, pkt)
 	}
 }
 
-func forTunnel(pkt *packet.Packet) bool {
-	return pkt.Type == packet.Tunnel || pkt.Channel == packet.Handshakes
-}
-
-// sendControl goes straight to a peer that is at hand. To any other it goes back the way that the peer's last message
-// came, for as long as that brings answers, and otherwise by each of the peer's ways in turn.
-func (n *Node) sendControl(p *peer, pkt packet.Packet) {
-	p.sentAt = n.now
-	if p.owed != 0 && n.now-p.owed > 2*n.timeout(p) {
-		p.owed, p.turn = 0, p.turn+1
-		if p.back.relayed() {
-			p.back = path{}
-		}
+// mindPath follows a tunnel's packet that left by a path which is not in doubt. There may still be a better one.
+func (n *Node) mindPath(p *peers.Peer, pkt *packet.Packet) {
+	flows := n.peers.Flows(p)
+	if flows {
+		n.surveyor.ScoutIfDue(p)
 	}
-	if p.owed == 0 {
-		p.owed = n.now
-	}
-	roaming := p.back.relayed() && n.now-p.backAt < timing.Idle && p.backAt-p.heard > timing.IdleCheck
-	switch replying := p.back.relayed() && p.backAt == n.now; {
-	case roaming, replying:
-		n.sendOn(p, p.back, pkt)
-	case n.hand(p, pkt):
-	case p.path.relayed() && n.now-p.heard < timing.IdleCheck:
-		n.sendOn(p, p.path, pkt)
-	case n.view.IsVoucher(p.key) && !n.loopback:
-		n.sendVia(p, nil, pkt)
-	case !n.tryWay(p, pkt):
-		n.hold(p, pkt, path{})
-		n.locate(p)
-	}
-}
-
-// locate is lookUp for control traffic, which asks ever less often for a record that nobody has.
-func (n *Node) locate(p *peer) {
-	if n.now-p.lookedUp >= min(time.Duration(p.lookups)*n.timeout(p), timing.Persist) {
-		n.lookUp(p)
-	}
-}
-
-// tryWay sends by the way whose turn it is, and reports whether there was one that is not in doubt.
-func (n *Node) tryWay(p *peer, pkt packet.Packet) bool {
-	ways, _ := n.ways(p.key)
-	if len(ways) == 0 || n.loopback {
-		return false
-	}
-	way := ways[p.turn%len(ways)]
-	n.sendVia(p, way, pkt)
-	return len(way) == 0 || !n.silent[way[0]]
-}
-
-// lookUp asks for p's record, and for those of its borders, at most once in a timeout.
-func (n *Node) lookUp(p *peer) {
-	if n.now-p.lookedUp < max(n.timeout(p), n.patienceWithHolders(p)) {
-		return
-	}
-	n.dir.LookUp(p.key, p.lookups)
-	_, borders := n.ways(p.key)
-	for _, key := range borders {
-		n.dir.LookUp(key, p.lookups)
-	}
-	p.lookedUp, p.lookups, p.expected = n.now, p.lookups+1, n.dir.Expects(p.key)
-}
-
-// hand gives a packet straight to p if p is at hand, and reports whether it was. A peer is at hand if it has been heard
-// directly since a NAT could have closed, if it is on the LAN, or if both ends can be reached by anyone. With no hubs, all are taken to be.
-func (n *Node) hand(p *peer, pkt packet.Packet) bool {
-	// An address that has not answered a challenge may be forged, so nothing large goes there unless this device chose the peer.
-	harmless := pkt.Size() <= packet.SafeSize || pkt.Type == packet.Link || slices.Contains(n.links.Sources, p.key)
-	moved := p.back.direct() && p.back != p.path && p.backAt > p.confirmed && n.now-p.backAt < timing.Idle
-	if moved && harmless {
-		n.write(p, p.back.Hop, pkt)
-	}
-	near, bothOpen := n.site.Addr(p.key), n.self.open && n.dir.Open(p.key) || len(n.dir.Reachable()) == 0 && !n.isHub()
-	staysOpen := bothOpen && p.path.udp() && !near.IsValid()
 	switch {
-	case n.silent[p.key] && n.now-p.heard > timing.MinTimeout && !n.loopback:
-	case p.path.direct() && (n.now-p.heard < timing.Idle || staysOpen):
-		n.write(p, p.path.Hop, pkt)
-		return true
-	case moved && harmless:
-	case near.IsValid():
-		n.write(p, Hop{Addr: near}, pkt)
-		return true
-	case bothOpen:
-		paths := n.candidates(p, true)
-		for _, r := range paths {
-			n.write(p, r.Hop, pkt)
-		}
-		return len(paths) > 0 && n.sharesFamily(p.key)
+	case !p.Path.UDP():
+		n.watch.Sent(p, pkt)
+		n.upgrader.Try(p)
+	case n.ranking.Shuns(p):
+		n.upgrader.Try(p)
 	}
-	return moved && harmless
-}
-
-// write puts a packet on the wire, for a hop that is or may be p's.
-func (n *Node) write(p *peer, hop Hop, pkt packet.Packet) {
-	if hop.Stream != 0 && pkt.IsOrder() && len(pkt.Relays) == 0 && !p.streamed.take(n.now, hop, pkt.Body) {
-		return
+	if flows && p.Path.Relayed() {
+		n.spares.Keep(p)
 	}
-	limit := initialLimit(hop)
-	if hop == p.path.Hop {
-		limit = n.sizeUp(p, &pkt)
-	}
-	if anonymous := pkt.Type != packet.Message || len(pkt.Relays) > 0; anonymous && n.owners[hop] == nil {
-		n.presumed[hop] = p
-	}
-	if !pkt.Sample {
-		relayed := slices.ContainsFunc(pkt.Relays, func(h packet.Header) bool { return h.Kind == packet.Forwarded })
-		n.out.Sends = append(n.out.Sends, Send{Hop: hop, Limit: limit, Packet: pkt, Relayed: relayed})
-	}
-}
-
-// sendOn puts a packet on a path that has been seen to work.
-func (n *Node) sendOn(p *peer, r path, pkt packet.Packet) {
-	if r.direct() {
-		n.write(p, r.Hop, pkt)
-		return
-	}
-	first := n.peers[r.relays[0]]
-	if first == nil || !first.path.direct() || n.view.IsBarred(first.key) {
-		return
-	}
-	pkt.Relays = packet.Through(r.through()[1:], p.key)
-	n.write(first, first.path.Hop, pkt)
-}
-
-// sendVia sends by some relays, and leaves it to pass how to reach the first.
-func (n *Node) sendVia(p *peer, relays []wire.Key, pkt packet.Packet) {
-	pkt = pkt.Wrap(packet.Introduce, p.key)
-	for _, key := range slices.Backward(relays) {
-		pkt = pkt.Wrap(packet.Forward, key)
-	}
-	n.pass(pkt, nil, p.turn)
 }
 
 // Try sends a message straight to a peer, once: on its path, or else to the addresses that it
 // publishes. With wide it goes to all of those, and over a TCP connection that is opened if need be.
 func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body []byte, wide bool) {
-	n.begin(now)
-	p := n.peer(to)
+	p := n.At(now).peers.Get(to)
 	if p == nil || len(body) > packet.MaxMessage {
-		n.drop(ErrNoRoute)
+		n.ev.Drop(ErrNoRoute)
 		return
 	}
-	n.try(p, n.message(p, channel, body), wide)
+	n.courier.Try(p, n.ev.Message(to, channel, body), wide)
+	n.upgrader.TryUDP(p)
 }
 
-func (n *Node) try(p *peer, message packet.Packet, wide bool) {
-	p.sentAt = n.now
-	if p.path.Stream != 0 {
-		n.await(p)
+// Knock is like a wide Try, but goes by TCP alone. At a port that does not answer, it costs a single packet.
+func (n *Node) Knock(now time.Duration, to wire.Key, channel packet.Channel, body []byte) {
+	if p := n.At(now).peers.Get(to); p != nil {
+		n.courier.Knock(p, n.ev.Message(to, channel, body))
+	} else {
+		n.ev.Drop(ErrNoRoute)
 	}
-	var paths []path
-	if p.path.direct() {
-		paths = append(paths, p.path)
+}
+
+// Connected says that a Dial has succeeded, and that the other end holds its key.
+func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
+	p, first := n.At(now).dialer.Connected(key, hop)
+	if p != nil {
+		n.prober.Challenge(p, peers.Path{Hop: hop}, probe.Probe{Opening: true})
 	}
-	if p.back.direct() && p.backAt > p.confirmed && n.now-p.backAt < timing.Idle {
-		paths = append(paths, p.back)
+	if first != nil {
+		n.ev.SendWhole(hop, *first)
 	}
-	if wide || len(paths) == 0 {
-		paths = append(paths, n.candidates(p, true)...)
+}
+
+// Disconnected says that a connection has ended, or with no Stream that a Dial has failed.
+func (n *Node) Disconnected(now time.Duration, hop Hop) { n.At(now).dialer.Disconnected(hop) }
+
+// Withheld says that a tunnel gets no answers. With onlyData its peer has just answered a handshake.
+// Otherwise the peer may be unwilling, and a direct path, which cannot tell handshakes from probes, is not blamed.
+func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
+	if p := n.At(now).peers.Find(key); p != nil {
+		n.watch.Withheld(p, onlyData)
 	}
-	if wide {
-		paths = append(paths, n.dial(p, &message)...)
+}
+
+// Lossy says that a tunnel has lost most of what its peer sent in the last ten seconds or more.
+func (n *Node) Lossy(now time.Duration, key wire.Key) {
+	if p := n.At(now).peers.Find(key); p != nil {
+		n.watch.Lossy(p)
 	}
-	for i, r := range paths {
-		if !slices.Contains(paths[:i], r) {
-			n.write(p, r.Hop, message)
+}
+
+// LosesData says that a tunnel has lately lost a good part of what its peer sent.
+func (n *Node) LosesData(now time.Duration, key wire.Key) {
+	if p := n.At(now).peers.Find(key); p != nil {
+		n.surveyor.Scout(p, true)
+	}
+}
+
+// Hail finds which device of this log is at one of some UDP addresses, and opens a path to it. Call it again and
+// again: it returns no key until that has answered a challenge made since a time.
+func (n *Node) Hail(now, since time.Duration, endpoint string, addrs []netip.AddrPort) (wire.Key, error) {
+	ev := n.At(now).ev
+	if addrs = lists.Filter(addrs, n.ways.WorthTrying); len(addrs) == 0 {
+		return wire.Key{}, fmt.Errorf("%w: not a UDP address that this device can send to", ErrNoRoute)
+	}
+	for _, addr := range addrs {
+		at := peers.At(addr)
+		b := n.hails[at.Hop]
+		n.hails[at.Hop] = nil
+		ev.SendWhole(at.Hop, ev.Site.Beacon(lan.AskAddress, 0))
+		if b == nil {
+			continue
+		}
+		if ev.Site.Foreign(*b) {
+			return wire.Key{}, fmt.Errorf("%w: the device there belongs to another organisation", wire.ErrForeign)
+		}
+		if p := n.peers.Get(b.Key); p != nil {
+			ev.Dir.AddHints(p.Key, endpoint)
+			if p.Invited = true; p.Confirmed >= epoch+since {
+				return p.Key, nil
+			}
+			n.prober.Challenge(p, at, probe.Probe{Opening: true})
 		}
 	}
-	if len(paths) == 0 && !n.dir.Located(p.key) {
-		n.locate(p)
-	}
-	if leavable := p.path.Stream != 0 && n.dir.Open(p.key); leavable && p.upgrade.Take(n.now, timing.IdleCheck, timing.Upgrade) {
-		n.pingAll(p, n.candidates(p, true))
-	}
+	return wire.Key{}, nil
 }

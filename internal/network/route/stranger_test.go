@@ -5,6 +5,8 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route/peers"
+	"qmesh/internal/network/route/probe"
 )
 
 func TestAStrangerGetsNeitherTheDirectoryNorARelay(t *testing.T) {
@@ -15,7 +17,7 @@ func TestAStrangerGetsNeitherTheDirectoryNorARelay(t *testing.T) {
 		"a relay":  packet.Packet{Type: packet.Link, Body: []byte{0x40}}.Wrap(packet.Forward, otherKey),
 	} {
 		n := routedNode(t)
-		n.answered(n.insert(key, false), path{Hop: stranger}, probe{Answer: challenge{At: n.now}})
+		n.answered(n.peers.GetCaller(key), peers.Path{Hop: stranger}, &probe.Probe{Answer: probe.Challenge{At: n.ev.Now}})
 		n.Flush()
 		n.Receive(0, stranger, pkt)
 		if drops := n.Stats().Drops; drops[wire.ErrStranger] != 1 {

@@ -1,0 +1,65 @@
+package search
+
+import (
+	"time"
+
+	"qmesh/internal/network/timing"
+)
+
+// freeRounds cost nothing. Those after them share a budget, and by lostRounds the peer counts as lost.
+const freeRounds, lostRounds = 3, 6
+
+// A situation is all that one round of a search depends on.
+type situation struct {
+	// rounds counts those so far, which have taken age.
+	rounds int
+	age    time.Duration
+	// The peer may take timeout to answer, or patience before a flow tries other ways. turn is its crowd's, or 0.
+	timeout, patience, turn time.Duration
+	// likely is set if it has a path that works, and has lately been heard.
+	flows, near, likely, hasPath, located bool
+}
+
+// A plan says what a round does, besides probing the path in use.
+type plan struct {
+	// wait is the time until the next round. A budgeted round is left out if too many searches keep failing.
+	wait     time.Duration
+	budgeted bool
+	// losesPeer is set when the peer comes to count as lost. forgetsNeighbour then takes it off the LAN.
+	losesPeer, forgetsNeighbour bool
+	reach                       reach
+	// lookUp asks for the peer's record, and awaitRecord puts off the next round until that may have come. call asks the LAN for the peer.
+	lookUp, awaitRecord, call bool
+}
+
+// reach says which other paths a round probes.
+type reach uint8
+
+const (
+	noOthers reach = iota
+	itsLANAddress
+	everyWay
+)
+
+// planRound decides. The longer a search has failed, the longer it waits and the more it tries.
+func planRound(s situation) plan {
+	first := s.rounds == 0
+	p := plan{wait: min(max(s.timeout<<min(s.rounds/2, 2), s.age/16), timing.Persist), losesPeer: s.rounds+1 == lostRounds}
+	switch {
+	case first && s.flows:
+		p.wait = s.patience
+	case s.rounds >= freeRounds:
+		p.wait, p.budgeted = max(p.wait, s.turn), true
+	}
+	p.forgetsNeighbour = p.losesPeer && s.turn == 0 // a whole site that forgot its gateway would all call for it
+	switch {
+	case first && s.likely:
+	case first && s.near:
+		p.reach = itsLANAddress
+	default:
+		staysNear := s.near && !p.forgetsNeighbour
+		p.reach, p.lookUp, p.call = everyWay, !first || !s.located, !first
+		p.awaitRecord = !staysNear && !s.located && !s.hasPath
+	}
+	return p
+}
