@@ -67,7 +67,10 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if !n.ev.View.Known(to) {
 		return m
 	}
-	m.Digest, m.Format, m.Congestion = n.held.Digest(), roster.MaxFormat, n.reports.LevelFor(to)
+	m.Digest, m.Format = n.held.Digest(), roster.MaxFormat
+	if kind == Answer || p != nil && p.Said.Acquainted {
+		m.Congestion = n.reports.LevelFor(to)
+	}
 	m.Flags |= Lost.If(n.judge.Verdict().Lost)
 	if onLAN := Lacking.If(n.place.Lacking && !n.place.Voucher) | NoGateway.If(n.place.NoGateway); onLAN != 0 && n.ev.Near(to) {
 		m.Flags |= onLAN
@@ -96,6 +99,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 	if p == nil {
 		return
 	}
+	p.Said.Acquainted = m.Digest != 0
 	n.doors.Remind(p)
 	if m.Flags.Has(Busy) && n.ev.Near(from) {
 		n.liveness.Hurry()
@@ -163,7 +167,7 @@ func (n *Node) takeFlags(p *peers.Peer, m Message) {
 	said, v := &p.Said, n.judge.Verdict()
 	changed := said.Lost != m.Flags.Has(Lost)
 	said.Lost = m.Flags.Has(Lost)
-	if m.Digest != 0 { // a stranger is told nothing
+	if said.Acquainted = m.Digest != 0; said.Acquainted {
 		noGateway, older := m.Flags.Has(NoGateway), m.Format < roster.MaxFormat
 		changed = changed || noGateway != said.NoGateway || older != said.Older
 		said.NoGateway, said.Older = noGateway, older

@@ -47,6 +47,8 @@ type Said struct {
 	Silent datagram.HubSet
 	// These are its flags. Older is set if it reads fewer formats than this device.
 	Lost, Lacking, NoGateway, Older bool
+	// Acquainted is set if its last check took this device for a member. Only then do asks tell it of congestion.
+	Acquainted bool
 }
 
 // A Link is the state of the connection to a peer.
