@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
@@ -116,6 +117,9 @@ func (d *Doors) mayBeStalled(hub *peers.Peer, door *door) bool {
 func (d *Doors) findClosed() datagram.HubSet {
 	if d.place.Border {
 		return d.hubs.SetOf(func(hub *peers.Peer) bool { return hub.Silent() && d.doors.Read(hub.Slot).closed })
+	}
+	if !slices.ContainsFunc(d.place.Sources, func(p *peers.Peer) bool { return len(d.told.Read(p.Slot).hubs) > 0 }) {
+		return nil
 	}
 	lower := d.place.LowerSources(d.ev)
 	return d.hubs.SetOf(func(hub *peers.Peer) bool {

@@ -30,9 +30,9 @@ type situation struct {
 	Crowd
 	// These say what the device is. A lone one is no voucher, and has nobody on its LAN.
 	border, voucher, hub, lone bool
-	// wellServed is set if it has enough sound hubs of its own for one to be honest.
-	wellServed bool
-	members    int
+	// byNeighbours is set if it goes by its LAN's word on the hubs. A border does not, and nor does one with so many sound hubs that one is honest.
+	byNeighbours bool
+	members      int
 	// seek has the hubs sought for which any of some reasons holds, and returns how many they are.
 	seek func(reasons) int
 }
@@ -101,11 +101,10 @@ func planSearch(s situation) (_ plan, ok bool) {
 func (s situation) sweeps() bool { return s.Footing != standing.Served || s.Alarm == standing.Warned }
 
 func (s situation) reasons() reasons {
-	// One that is well served goes by its hubs' word on the others, as a border does, and no longer by its neighbours'.
-	switch byNeighbours := !s.border && !s.wellServed; {
-	case s.sweeps(), byNeighbours && s.Lost:
+	switch {
+	case s.sweeps(), s.byNeighbours && s.Lost:
 		return always
-	case byNeighbours:
+	case s.byNeighbours:
 		return namedOnLAN
 	case s.hub:
 		return namedByHub | unheard

@@ -77,7 +77,7 @@ func (s *Searcher) Look(v standing.Verdict) {
 	plan, ok := planSearch(situation{
 		Verdict: v, Crowd: CrowdAt(&s.place.Site, s.hubs), members: s.ev.View.Roster.Len(),
 		border: s.place.Border, voucher: s.place.Voucher, hub: s.hubs.HasSelf(), lone: !s.place.Voucher && len(s.ev.Around.Nearby) == 0,
-		wellServed: peers.Count(s.place.Sources, s.isSoundHub) >= s.ev.M(),
+		byNeighbours: !s.place.Border && peers.Count(s.place.Sources, s.isSoundHub) < s.ev.M(),
 		seek: func(r reasons) int {
 			sought = lists.Filter(s.hubs.Others(), func(hub *peers.Peer) bool { return s.reasonsFor(hub, &v)&r != 0 })
 			return len(sought)

@@ -90,7 +90,7 @@ func (n *Names) findSilent() datagram.HubSet {
 		return n.hubs.SetOf((*peers.Peer).Silent)
 	case n.place.PlainBorder():
 		return n.hubs.SetOf(func(hub *peers.Peer) bool { return hub.Silent() && (n.Named(hub) || n.StillNames(hub)) })
-	case n.place.Border:
+	case n.place.Border, !slices.ContainsFunc(n.place.Sources, func(p *peers.Peer) bool { return len(p.Said.Silent) > 0 }):
 		return nil
 	}
 	// One stolen neighbour can neither set the site looking nor keep it from doing so.

@@ -150,13 +150,21 @@ func (j *Judge) findLost() bool {
 	case !j.ev.Member(), len(j.hubs.Others()) == 0:
 		return false
 	case !j.place.Border:
-		lower := j.place.LowerSources(j.ev)
-		return len(lower) > 0 && lists.Every(lower, func(p *peers.Peer) bool { return p.Said.Lost })
+		return j.neighboursAreLost()
 	case j.place.Hubless():
 		return true
 	}
 	all, missing := j.hubs.Len(), peers.Count(j.hubs.Others(), j.outOfReach)
 	return 2*(all-missing) <= all+min(j.ev.View.Roster.Authority().M()-1, (all-1)/3)
+}
+
+func (j *Judge) neighboursAreLost() bool {
+	lost := func(p *peers.Peer) bool { return p.Said.Lost }
+	if !slices.ContainsFunc(j.place.Sources, lost) {
+		return false
+	}
+	lower := j.place.LowerSources(j.ev)
+	return len(lower) > 0 && lists.Every(lower, lost)
 }
 
 // outOfReach reports whether a hub is. Only a hub asks them all, so any other device goes by its sources' word on those beyond its LAN.
