@@ -4,7 +4,8 @@ A member on a routed LAN can be called at its LAN address. The call comes from t
 [Two earlier fixes](bugs/answers-from-a-lan-address-leave-by-the-router.md) routed the mesh's own ranges back to the gateway. That cannot work for a caller with a routed subnet's plain address.
 The same address may be a far clinic's scanner, whose call came from the gateway, or a second LAN of this site, whose call came from the router.
 
-The leak was wider than the known issue said. A rule may connect two subnets and never name the member, so the caller's subnet need not be in the member's fence at all.
+The leak was wider than the known issue said. A caller keeps its plain address within the gateway's own network. A member of another network can sit on that LAN too, and its fence need not hold the caller's subnet at all.
+The first test missed this, because its caller from another network arrived under a unique address.
 
 ## Options on Linux
 
@@ -20,6 +21,8 @@ Only the last was built. The others failed on paper.
 The mark is kept on the flow, and routes its answers to the gateway. The filter refuses a marked answer by any other hop, so the answers stop if no process keeps the proof.
 Only callers that the mesh could have brought are marked: members, the fence's subnets, and subnets that a rule connects with the LAN address. Otherwise a router whose frames bear another MAC than its ARP answers would lose the whole internet.
 A mark is never cleared, or one forged packet by the router would turn a live connection's answers to it. A router's MAC that is also the gateway's does not count, since some Wi-Fi repeaters give every machine the same one.
+
+The kernel forgets a UDP flow after 30 s, and a later answer then looks like a new datagram. To a subnet outside the fence it left by the router. So the filter keeps each such caller's address and ports for a day, and refuses the late answer.
 
 A container's published port now works with no route, where it used to be refused. The first try failed there: the lasting table runs after the live one, and overwrote the mark.
 

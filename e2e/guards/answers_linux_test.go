@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/vishvananda/netlink"
+
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
 	ns "qmesh/internal/proof/netnstest"
@@ -34,7 +36,7 @@ func TestAnAnswerLeavesByTheNeighbourThatItsCallCameFrom(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
-	server, near, far := m.Join("server", "clinic"), m.Join("near", "clinic"), m.Join("far", "hq")
+	server, near, far := m.Join("server", "lab"), m.Join("near", "clinic"), m.Join("far", "clinic")
 	_, clinic := routedBox(t, m.Gateway, "box")
 	router := m.NewHost("router").Plug(clinic, "192.168.1.254/24")
 	router.Shell(masquerades("oif eth0"))
@@ -57,8 +59,10 @@ func TestAnAnswerLeavesByTheNeighbourThatItsCallCameFrom(t *testing.T) {
 	m.Change("route", "add", "near", "192.168.8.0/24")
 	m.Change("route", "add", "far", "192.168.9.0/24")
 	m.Change("rules", "add", "clinic", "any -> any any", "any -> 192.168.1.0/24 any",
-		"192.168.8.9 -> 192.168.1.0/24 any", "network:hq,192.168.9.9 -> 192.168.1.0/24 any")
+		"192.168.8.9 -> 192.168.1.0/24 any", "192.168.9.9 -> 192.168.1.0/24 any",
+		"network:lab -> 192.168.1.0/24 any", "network:lab -> 192.168.7.0/24 any", "network:lab -> 192.168.8.0/24 any")
 	awaitFenced(server, "via")
+	server.Shell("ip route show table 115 >fenced; grep -q 192.168.8.0/24 fenced; ! grep 192.168.9.0 fenced")
 	answers := func(callers ...*ns.Host) {
 		t.Helper()
 		for _, caller := range callers {
@@ -76,6 +80,14 @@ func TestAnAnswerLeavesByTheNeighbourThatItsCallCameFrom(t *testing.T) {
 	}
 	answers(append(remote, near.Host)...)
 	rig.MustEcho(t, annex, "tcp", "192.168.1.50:104", 100)
+	called := rig.Counter(server.Host, "input", "ip saddr 192.168.9.9 udp dport 5060")
+	sendFrom(remote[1], 5060, "192.168.1.50:5060")
+	answers(remote[1]) // by when that has come
+	if _, err := ns.Inside(server.Host, func() (int, error) { return 0, netlink.ConntrackTableFlush(netlink.ConntrackTable) }); err != nil || called() == 0 {
+		t.Fatalf("%d datagrams came: %v", called(), err)
+	}
+	sendFrom(server.Host, 5060, "192.168.9.9:5060") // an answer that comes after the kernel has forgotten its call
+	answers(remote[1])
 	open := rig.StartTransfer(t, remote[1], "192.168.1.50:104")
 	server.Daemon.Stop(os.Kill)
 	open.Stalls(t)

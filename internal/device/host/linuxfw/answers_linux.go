@@ -3,6 +3,7 @@ package linuxfw
 import (
 	"net"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
@@ -15,8 +16,12 @@ import (
 // An answer leaves by the neighbour that its call came from. A call from one of Plan.Callers that no
 // router of this machine's has brought is a gateway's. Its flow is marked, and routing follows the mark.
 
-// farSet holds Plan.Callers.
-const farSet = "far"
+const (
+	// farSet holds Plan.Callers.
+	farSet = "far"
+	// broughtSet holds the address and ports of each datagram that a gateway has brought within broughtFor. The kernel forgets its flow much sooner.
+	broughtSet, broughtFor = "brought", 24 * time.Hour
+)
 
 // GatewayMark is on the flows that the gateway of one of Plan.Returns has brought, and on their answers.
 func GatewayMark(way int) uint32 { return firstGatewayMark + uint32(way)<<24 }
@@ -65,6 +70,7 @@ func (r ruleset) hear() []phrase {
 				rules = append(rules, rule(call, sentBy(mac), accept))
 			}
 		}
+		rules = append(rules, rule(call, from.datagram(), renew(broughtSet)))
 		if way, ok := r.ReturnFor(e.Network); ok { // the packet's own mark is for the kernel's check of the source
 			rules = append(rules, rule(call, markFlow(GatewayMark(way)), setMark(RouteMark), accept))
 		}
@@ -85,7 +91,7 @@ func (r ruleset) turnAnswers() (rules []phrase) {
 	return rules
 }
 
-// onlyByGateway lets those answers leave by that gateway, and returns to a chain that refuses the rest.
+// onlyByGateway lets those answers leave by that gateway, and returns to a chain that refuses the rest, and any that come too late to be known as answers.
 func (r ruleset) onlyByGateway() (rules []phrase) {
 	if len(r.Neighbours) == 0 {
 		return nil
@@ -93,5 +99,5 @@ func (r ruleset) onlyByGateway() (rules []phrase) {
 	for way, gateway := range r.Returns {
 		rules = append(rules, rule(reply, broughtBy(way), to.linkAt(gateway.Link.Index), nextHop(gateway.Via), setMark(passMark), accept))
 	}
-	return append(rules, rule(reply, broughtByAGateway, back))
+	return append(rules, rule(reply, broughtByAGateway, back), rule(to.in(farSet), original, to.notIn(fencedSet), to.datagram(), lookup(broughtSet, false), back))
 }

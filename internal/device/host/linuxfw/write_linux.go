@@ -108,6 +108,7 @@ func (f *Filter) begin(t *nftables.Table, r ruleset) error {
 	if t.Family == nftables.TableFamilyIPv4 {
 		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeIPAddr)
 		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: hopsSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: time.Second, Size: maxCallers}, nil))
+		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: broughtSet, KeyType: portsKey, Dynamic: true, HasTimeout: true, Timeout: broughtFor, Size: maxCallers}, nil))
 	}
 	if !r.live && t.Family == nftables.TableFamilyIPv4 {
 		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
