@@ -37,6 +37,7 @@ A route that was given up earlier is harder. If no gateway has any of its number
 | seed | fault | fix |
 |---|---|---|
 | 554 | Format 5 infers that a subnet was handed to a removed gateway from that gateway's place. A later edit of the place emptied its networks, and every device unguarded the subnet. | Format 6 records the closed subnet when the route is given, and infers nothing. |
+| 10135 | The same subnet, emptied before the switch, was followed to a row that no device claimed. | A closed subnet with no network is still claimed by those who knew it. |
 | 712 | Only a route with exactly the same numbers inherited. When it was released, a narrower one still had the machines. | Every overlapping route inherits. |
 
 Two more failures were the test's own: it did not know that a /23 can pass to two /24s, or that a removed gateway's networks can be edited. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.

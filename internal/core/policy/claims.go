@@ -127,9 +127,10 @@ func allClaims(r *roster.Roster, memory Memory) (claims []Claim) {
 		}
 	}
 	for _, v := range vacancies {
-		if len(v.Networks) > 0 {
-			claims = append(claims, Claim{standIn(r, v), true})
+		if len(v.Networks) == 0 { // its gateway's place was taken out of every network
+			v.Networks = []string{roster.Nowhere}
 		}
+		claims = append(claims, Claim{standIn(r, v), true})
 	}
 	return claims
 }

@@ -15,7 +15,10 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-var histories = flag.Uint64("histories", 200, "how many random histories of subnets to play")
+var (
+	histories    = flag.Uint64("histories", 200, "how many random histories of subnets to play")
+	firstHistory = flag.Uint64("first-history", 0, "the seed of the first")
+)
 
 // A lan is the truth about the machines of one /24, which the test follows by what each change was meant to do.
 type lan struct {
@@ -187,7 +190,11 @@ func (h *history) look() {
 
 func TestAfterAnyHistoryALaptopThatWasOffGuardsEachSubnetThatItKnewAndNobodyReleased(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{554, 712, 10135} // which once failed
 	for seed := range *histories {
+		seeds = append(seeds, *firstHistory+seed)
+	}
+	for _, seed := range seeds {
 		h := &history{Rand: rand.New(rand.NewPCG(seed, 6)), t: t}
 		format := oneOf[uint64](h, 4, 4, 5, 5, 6, 6)
 		h.org, h.told = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: format, Devices: chaintest.Clinics(3, 4)}), []string{fmt.Sprint("seed ", seed, ", format ", format)}
