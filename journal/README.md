@@ -73,6 +73,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **Routes** | |
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
 | [leaving-tcp](leaving-tcp.md) | Why did a tunnel run over TCP in one direction only? |
+| [splitting-the-nodes](splitting-the-nodes.md) | How did two types of 200 methods become parts that can be replaced one at a time? |
 | [pure-routes](pure-routes.md) | How can the simulator run the choice of routes, and how does an order go first in every queue? |
 | [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss, and why did transfers stall? |
 | [following-the-host](following-the-host.md) | Which address and port does a packet leave from, and which changes on the machine matter? |
