@@ -57,6 +57,8 @@ type memo struct {
 	inputs   wire.Hash
 	table    *wallet.Table
 	removed  []loggedRemoval
+	// checking is held by whoever checks a table's cards in the background.
+	checking sync.Mutex
 }
 
 // ledger returns what the device holds now, on its word. The browser verifies it before it signs.
@@ -72,7 +74,7 @@ func (d *Desk) ledger(ctx context.Context) (*chain.Ledger, error) {
 		if err != nil {
 			return nil, err
 		}
-		l, err := chain.Load(b, func([]wire.Claim) bool { return true })
+		l, err := follow(d.memo.ledger, b)
 		if err != nil {
 			return nil, err
 		}
@@ -168,16 +170,22 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports), wire.Encode(spared)}); inputs != m.inputs {
-		if m.table, err = wallet.Lay(m.ledger, admin, v.Record, reports, spared...); err == nil {
-			err = d.redeliver(r.Context(), m.table)
+		table, err := wallet.LayRemovals(m.ledger, admin, v.Record, reports, spared...)
+		if err == nil {
+			m.table, err = table, d.redeliver(r.Context(), table)
 		}
 		if err == nil {
 			m.removed, err = d.recentlyRemoved(r.Context())
+		}
+		var checked <-chan struct{}
+		if err == nil {
+			checked, err = m.startChecks(m.table)
 		}
 		if m.inputs = inputs; err != nil {
 			m.inputs = wire.Hash{}
 			return s, nil, err
 		}
+		m.awaitChecks(r.Context(), checked)
 	}
 	for _, c := range m.choose(r) {
 		s.Cards = append(s.Cards, card{Card: c})
