@@ -39,6 +39,7 @@ Four choices inside it:
 - **One signature covers every nonce.** A hardware token would otherwise need 140 touches.
 - **The answer names the head, and the challenge does not.** My first sketch put the voucher's head in the challenge. Each entry that it then fetched would have voided the answers, and an admin who was ahead could say nothing. Now the voucher holds such an answer until it has caught up, and `status` names that admin.
 - **A challenge carries what is left of its lifetime.** A restored disk has no counter and no clock, so nothing orders one run's nonce after another's. With a fresh lifetime at each hop, new links would have kept a dead nonce alive for ever.
+  That was not enough. No device can tell how long a message was on its way, so one with a few milliseconds left circled at full speed, in 1 storm of 3,000. Each hop now costs a second.
 - **A saved entry is still required.** Agents answer by themselves. Without that entry a voucher would wake with no person's knowledge, and [serve whatever it had forgotten](bugs/helpdesks-removal-proves-a-restored-voucher.md).
 
 These were measured on replicas in simulated time, with every voucher restored and five admins signing at one laptop:

@@ -19,6 +19,8 @@ const (
 	maxRuns = 4
 	// leastGap is how often a device passes on one voucher's challenges, since each reaches the whole mesh.
 	leastGap = time.Second
+	// hopToll is taken from a challenge's lifetime at each hop, since no device can tell how long it was on the way.
+	hopToll = time.Second
 	// A voucher repeats its challenge after firstRepeat, and then ever later.
 	firstRepeat = 4 * time.Second
 	// meshGap is how often, however many vouchers wait, one of them repeats itself.
@@ -30,7 +32,7 @@ func longestRepeat(sealers int) time.Duration {
 }
 
 // lifetime is how long a challenge is held unless it is repeated.
-func lifetime(sealers int) time.Duration { return 3 * longestRepeat(sealers) }
+func lifetime(sealers int) time.Duration { return time.Minute + 3*longestRepeat(sealers) }
 
 // A Notice is a challenge on its way. Left is what remains of its lifetime, so that one which nobody repeats dies out everywhere.
 type Notice struct {
@@ -215,7 +217,7 @@ func (b *Board) Receive(now time.Duration, from wire.Key, m Message) error {
 // post returns nil unless a notice is news.
 func (b *Board) post(now time.Duration, n Notice) (*posting, error) {
 	l := b.host.Ledger()
-	if n.Voucher == b.self.Public() || n.Left <= 0 || l.Barred(n.Voucher) {
+	if n.Voucher == b.self.Public() || n.Left <= hopToll || l.Barred(n.Voucher) {
 		return nil, nil
 	}
 	runs := lists.Filter(b.posted, func(p *posting) bool { return p.Voucher == n.Voucher })
@@ -239,7 +241,7 @@ func (b *Board) post(now time.Duration, n Notice) (*posting, error) {
 		b.posted = lists.Without(b.posted, runs[:1])
 	}
 	b.posted = append(lists.Without(b.posted, []*posting{p}), p)
-	p.Challenge, p.heardAt, p.expires = n.Challenge, now, now+min(n.Left, lifetime(roster.MaxSealers))
+	p.Challenge, p.heardAt, p.expires = n.Challenge, now, now+min(n.Left, lifetime(roster.MaxSealers))-hopToll
 	if p.Over {
 		p.answers = nil
 	}

@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 )
 
-// A ring is some boards, each linked to the next. It delivers messages at once.
+// A ring is some boards, each linked to the next. It delivers each message before the next is sent.
 type ring struct {
 	*testing.T
 	org     *chaintest.Org
@@ -18,6 +18,7 @@ type ring struct {
 	now     time.Duration
 	devices []*device
 	sent    int
+	latency time.Duration
 }
 
 type device struct {
@@ -55,6 +56,7 @@ func (d *device) Send(to wire.Key, m Message) {
 	if d.ring.sent++; err != nil || d.ring.sent > 10_000 {
 		d.ring.Fatalf("message %d: %v", d.ring.sent, err)
 	}
+	d.ring.now += d.ring.latency
 	for _, peer := range d.links {
 		if peer.key == to {
 			_ = peer.Receive(d.ring.now, d.key, decoded) // a ring brings everything twice
@@ -142,9 +144,9 @@ func TestAChallengeThatNobodyRepeatsDiesOutThoughLinksKeepOpening(t *testing.T) 
 	r := newRing(t)
 	r.devices[0].ask(1)
 	a, b := r.devices[1], r.devices[2]
-	for ; r.now < lifetime(1); r.now += time.Second {
+	for ; r.now < lifetime(1); r.now += 10 * time.Second {
 		b.Board = NewBoard(b, b.self) // it restarts
-		if a.LinkUp(r.now, b.key); b.open() != 1 {
+		if a.LinkUp(r.now, b.key); b.open() != 1 && r.now < 3*longestRepeat(1) {
 			t.Fatalf("after %v, a new neighbour is not told", r.now)
 		}
 		a, b = b, a
@@ -165,5 +167,19 @@ func TestAVoucherCanFillNeitherMemoryNorLinksWithChallenges(t *testing.T) {
 	}
 	if far.open() != maxRuns || r.sent > 2*2*maxRuns {
 		t.Errorf("a device holds %d, and %d messages were sent", far.open(), r.sent)
+	}
+}
+
+// Each device has forgotten it by the time that it comes round again.
+func TestAChallengeAboutToExpireDoesNotCircleForEver(t *testing.T) {
+	r := newRing(t)
+	voucher := r.devices[0]
+	voucher.links = nil
+	voucher.ask(1)
+	r.devices[1].links, r.devices[2].links, r.devices[3].links = r.devices[2:3], r.devices[3:], r.devices[1:2]
+	r.latency = 2 * time.Second
+	_ = r.devices[1].Receive(r.now, voucher.key, Message{Notices: []Notice{{voucher.own.Challenge, 5 * time.Second}}})
+	if r.sent == 0 || r.sent > 5 {
+		t.Errorf("it was passed on %d times", r.sent)
 	}
 }

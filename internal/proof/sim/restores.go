@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/challenge"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -164,7 +165,8 @@ func (w *world) followTheRunbook() {
 		}
 	}
 	// A voucher that has only just learnt that it is one has seen no change saved since.
-	idle := func(n *node) bool { return w.Restores && n.unproven() && len(n.ledger().Nodes()) == 0 }
+	saved := func(n *chain.Node) bool { return n.Saved && n.Roster != nil }
+	idle := func(n *node) bool { return w.Restores && n.unproven() && !slices.ContainsFunc(n.ledger().Nodes(), saved) }
 	if w.changeAtOneOf(filter(waiting, idle)) {
 		w.wait(time.Second + 10*w.Latency)
 	}
