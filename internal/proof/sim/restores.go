@@ -166,7 +166,9 @@ func (w *world) followTheRunbook() {
 	}
 	// A voucher that has only just learnt that it is one has seen no change saved since.
 	saved := func(n *chain.Node) bool { return n.Saved && n.Roster != nil }
-	idle := func(n *node) bool { return w.Restores && n.unproven() && !slices.ContainsFunc(n.ledger().Nodes(), saved) }
+	idle := func(n *node) bool {
+		return w.Restores && n.unproven() && !slices.ContainsFunc(n.ledger().Nodes(), saved)
+	}
 	if w.changeAtOneOf(filter(waiting, idle)) {
 		w.wait(time.Second + 10*w.Latency)
 	}

@@ -10,7 +10,10 @@ import (
 	"time"
 )
 
-var restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
+var (
+	restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
+	firstStorm  = flag.Uint64("from", 0, "the first `seed` of TestRestores and TestHelpdesks")
+)
 
 func TestRestores(t *testing.T) { eachStorm(t, *restoreRuns, "attendances", runRestores) }
 
@@ -19,7 +22,7 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 	if testing.Short() {
 		t.Skip("takes many seconds of processor time")
 	}
-	from, to := uint64(0), runs
+	from, to := *firstStorm, *firstStorm+runs
 	var trace io.Writer
 	if *replay >= 0 {
 		from, to, trace = uint64(*replay), uint64(*replay)+1, os.Stdout
