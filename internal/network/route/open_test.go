@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
+	"qmesh/internal/network/timing"
 	"qmesh/internal/proof/sim/simnet"
 )
 
@@ -47,12 +48,14 @@ func TestAGatewayBehindAFirewallIsNoHub(t *testing.T) {
 		w.wait(time.Minute)
 		w.every(time.Second, func() { other.tunnel(d, 100); d.tunnel(other, 100) })
 		for range 2 { // after a restart the firewall still lets in those that it did
-			w.wait(10 * time.Minute)
+			w.wait(2 * timing.FirewallMemory)
 			if hubs := hub.Surroundings().Hubs; len(hubs) != 1 || d.Stats().Open || other.routeTo(d).Kind != route.Direct {
 				t.Fatalf("there are %d hubs, the gateway is open: %v, and its tunnel is %v", len(hubs), d.Stats().Open, other.routeTo(d).Kind)
 			}
 			d.cfg.Saved = d.saved
+			w.wait(time.Second / 2)
 			d.restart()
+			other.send(d, packet.Handshakes, nil)
 		}
 	})
 }
@@ -70,7 +73,7 @@ func TestAGatewayThatHasBeenCalledIsAHubUntilItsAddressChanges(t *testing.T) {
 		d.sent = nil
 		d.wall()
 		d.host.Move(w.AddSite(public))
-		if w.wait(10 * time.Minute); isHub() || !slices.Contains(d.Stats().Addrs, netip.AddrPortFrom(d.host.Prefixes()[0].Addr(), simnet.Port)) {
+		if w.wait(2 * timing.FirewallMemory); isHub() || !slices.Contains(d.Stats().Addrs, netip.AddrPortFrom(d.host.Prefixes()[0].Addr(), simnet.Port)) {
 			t.Errorf("at %v it is a hub: %v", d.Stats().Addrs, isHub())
 		}
 	})
@@ -92,4 +95,22 @@ func TestAMemberThatHasBeenCalledIsAServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// So stands a hub of release 66a9f5b0 after its upgrade, since every member has been calling it.
+func TestAGatewayThatEveryoneHasContactedIsProvedByACallAfterALongSilence(t *testing.T) {
+	withoutEndpoint(t, true, func(t *testing.T, w *world, hub, d, other *device) {
+		w.wait(time.Minute)
+		d.cfg.Saved = d.saved
+		d.restart()
+		w.link(other, hub)
+		w.link(d, hub)
+		w.settle(other, d, route.Direct)
+		if w.wait(timing.FirewallMemory - time.Minute); d.Stats().Open {
+			t.Fatal("it is open too soon")
+		}
+		w.wait(10 * time.Minute)
+		other.send(d, packet.Handshakes, nil)
+		w.until("it is open", func() bool { return d.Stats().Open })
+	})
 }

@@ -28,8 +28,8 @@ const (
 	AnswerWithin = 15 * time.Second
 	// Idle is when a NAT may have closed on a peer that has not been heard. Links are heard twice as often.
 	Idle = 24 * time.Second
-	// FirewallMemory is the longest that a firewall lets in answers from a host that has fallen silent.
-	FirewallMemory = 5 * time.Minute
+	// FirewallMemory is the longest that a firewall lets in answers from a host that has fallen silent. Some clouds take ten minutes.
+	FirewallMemory = 15 * time.Minute
 	// AskForCall is the first pause between two requests for a call that would show that there is no firewall.
 	AskForCall = 2 * time.Second
 )

@@ -13,12 +13,12 @@ import (
 const maxContacts = 4096
 
 // A proof says at which of its public addresses a device has been called. A firewall that admits only answers
-// leaves the address as it is, so the only proof is a datagram from a host to which the device has sent nothing.
+// leaves the address as it is, so the only proof is a datagram from a host to which the device has long sent nothing.
 type proof struct {
 	// public holds the device's public addresses. proved holds those that it had at a call.
 	public, proved []netip.Addr
-	// contacts holds the hosts that a firewall may let answer. It is nil unless a proof is wanted.
-	contacts map[netip.Addr]bool
+	// contacts holds when a datagram last passed to or from each host. It is nil unless a proof is wanted.
+	contacts map[netip.Addr]time.Duration
 	// complete is when any firewall has forgotten what was sent before contacts began.
 	complete time.Duration
 	// unused is set until the device has first sent anything, in this run or any other.
@@ -47,7 +47,7 @@ func (p *proof) setAddrs(now time.Duration, own []netip.Addr) {
 }
 
 func (p *proof) begin(now time.Duration) {
-	p.contacts, p.complete, p.asks = map[netip.Addr]bool{}, now+timing.FirewallMemory, timing.Backoff{}
+	p.contacts, p.complete, p.asks = map[netip.Addr]time.Duration{}, now+timing.FirewallMemory, timing.Backoff{}
 	if p.unused {
 		p.complete = now
 	}
@@ -61,7 +61,13 @@ func (p *proof) sent(now time.Duration, to netip.Addr) {
 	if len(p.contacts) == maxContacts {
 		p.begin(now)
 	}
-	p.contacts[to] = true
+	p.contacts[to] = now
+}
+
+// mayAnswer reports whether a firewall might let a host's datagram in as an answer.
+func (p *proof) mayAnswer(now time.Duration, host netip.Addr) bool {
+	at, contacted := p.contacts[host]
+	return now < p.complete || contacted && now-at < timing.FirewallMemory
 }
 
 // heard notes an authenticated datagram from beyond the LAN, and reports whether it is the proof.
@@ -69,7 +75,7 @@ func (p *proof) heard(now time.Duration, from netip.Addr) bool {
 	if p.contacts == nil || !isPublic(from) {
 		return false
 	}
-	if p.contacts[from] || now < p.complete {
+	if p.mayAnswer(now, from) {
 		p.sent(now, from) // an answer keeps a firewall open too
 		return false
 	}
