@@ -38,9 +38,11 @@ A route that was given up earlier is harder. If no gateway has any of its number
 |---|---|---|
 | 554 | Format 5 infers that a subnet was handed to a removed gateway from that gateway's place. A later edit of the place emptied its networks, and every device unguarded the subnet. | Format 6 records the closed subnet when the route is given, and infers nothing. |
 | 10135 | The same subnet, emptied before the switch, was followed to a row that no device claimed. | A closed subnet with no network is still claimed by those who knew it. |
+| 15036 | A gateway's removal writes over the record that it once gave the same numbers up, so a device forgot the first subnet. | That record is believed only of a live gateway. |
+| 24281, 43925 | For a route with no id, any later vacancy passed for a release, even a handover's. | The log lists the routes that were released by name. |
 | 712 | Only a route with exactly the same numbers inherited. When it was released, a narrower one still had the machines. | Every overlapping route inherits. |
 
-Two more failures were the test's own: it did not know that a /23 can pass to two /24s, or that a removed gateway's networks can be edited. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
+Three more failures were the test's own. It did not know that a /23 can pass to two /24s, that a removed gateway's networks can be edited, or that `route remove` of an untraced route is the admins' word. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
 
 ## The keys that a phone dials
 

@@ -304,6 +304,22 @@ func TestAfterTheSwitchTheAdminsCanSayThatAnUntracedSubnetWasReleased(t *testing
 	}
 }
 
+func TestTheAdminsCanReleaseASubnetThatFormat1Forgot(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 1, Devices: chaintest.Clinics(1, 4)})
+	old, routes := org.Key("clinic-1-device-3"), []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: old, AddRoutes: routes}}}))
+	var on laptop
+	for i, c := range []roster.Change{{Remove: []wire.Key{old}}, {Format: roster.SubnetFormat}, {Edit: []roster.MemberEdit{{Key: old, DropRoutes: routes}}}} {
+		if !guards(on.look(t, org), routes[0]) {
+			t.Errorf("before change %d the subnet is unguarded", i)
+		}
+		org.Append(org.Change(c))
+	}
+	if l := on.look(t, org); len(l.Claims) > 0 {
+		t.Errorf("it claims %v", l.Claims)
+	}
+}
+
 func TestAnotherLogsIdsReleaseNothing(t *testing.T) {
 	subnet := netip.MustParsePrefix("192.168.7.0/24")
 	var moved laptop

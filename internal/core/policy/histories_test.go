@@ -26,8 +26,8 @@ type lan struct {
 	at    roster.Route
 	// lost is true once a format before 6 has let it leave its gateway by mistake.
 	lost, released bool
-	// known is true once the laptop has guarded it.
-	known bool
+	// known holds the routes at which the laptop has guarded it.
+	known []roster.Route
 }
 
 // An intent is a change, with the route that it releases or the gateway to which it hands the numbers.
@@ -129,7 +129,12 @@ func (h *history) land(i intent) {
 	at := func(route roster.Route) func(roster.Vacancy) bool {
 		return func(v roster.Vacancy) bool { return v.Route() == route }
 	}
+	// Of a route that is gone from an older log, the admins' word is all that there is.
+	restated := h.switched && before.Format() >= roster.SubnetFormat && !slices.ContainsFunc(was, at(released))
 	for _, l := range h.unreleased() {
+		if restated {
+			l.known = slices.DeleteFunc(l.known, func(route roster.Route) bool { return route == released || route == i.releases })
+		}
 		switch {
 		case l.lost:
 			l.released = slices.Contains(r.ReleasedSince(before), l.at) // as the admins were shown
@@ -169,11 +174,11 @@ func (h *history) look() {
 	l, r := h.laptop.look(h.t, h.org), h.org.Head.Roster
 	h.told = append(h.told, "look")
 	for _, lan := range h.unreleased() {
-		if lan.known && !guards(l, lan.hosts) {
+		if len(lan.known) > 0 && !guards(l, lan.hosts) {
 			h.fail("%v, now behind %s, is unguarded", lan.hosts, lan.at.Gateway.Short())
 		}
 		if !lan.lost && slices.ContainsFunc(l.Claims, func(c policy.Claim) bool { return c.Member.Key == lan.at.Gateway && c.Hosts == lan.at.Hosts }) {
-			lan.known = true
+			lan.known = append(lan.known, lan.at)
 		}
 	}
 	if h.switched {
@@ -181,7 +186,7 @@ func (h *history) look() {
 	}
 	fresh := policy.NewLayout(r, l.Self)
 	for _, c := range l.Claims {
-		owed := func(lan *lan) bool { return lan.at.Hosts == c.Hosts && lan.known }
+		owed := func(lan *lan) bool { return lan.at.Hosts == c.Hosts && len(lan.known) > 0 }
 		if !guards(fresh, c.Hosts) && !slices.ContainsFunc(h.unreleased(), owed) {
 			h.fail("it still guards %v, which was released", c.Hosts)
 		}
@@ -190,7 +195,7 @@ func (h *history) look() {
 
 func TestAfterAnyHistoryALaptopThatWasOffGuardsEachSubnetThatItKnewAndNobodyReleased(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{554, 712, 10135} // which once failed
+	seeds := []uint64{554, 712, 10135, 15036, 24281, 30220, 43925} // which once failed
 	for seed := range *histories {
 		seeds = append(seeds, *firstHistory+seed)
 	}

@@ -64,10 +64,10 @@ func (memory Memory) recollect(r *roster.Roster) recollection {
 // accountsFor reports whether the log would still hold one of some ids, had nobody released the subnet.
 func (rec recollection) accountsFor(k Known, ids []roster.SubnetID) bool {
 	r := rec.r
-	_, removed := r.Removed(k.Gateway)
-	if len(ids) == 0 { // format 1 forgot a removed gateway's subnets, but the admins can name them
-		return r.Format() >= roster.SubnetFormat && removed && slices.ContainsFunc(r.Vacancies(), k.Same)
+	if len(ids) == 0 {
+		return r.ReleasedByName(k.Route())
 	}
+	_, removed := r.Removed(k.Gateway)
 	sameLog := removed || r.Has(k.Gateway)
 	return sameLog && slices.Max(ids) <= r.LastSubnet()
 }
@@ -79,14 +79,18 @@ func (rec recollection) holds(c Claim) bool {
 	})
 }
 
-// renews reports whether remembering a claim keeps all that is known of an untraced subnet. It does if neither has an id
-// and they look alike, or if their gateway has never given those numbers up.
+// renews reports whether remembering a claim keeps all that is known of an untraced subnet. It does if they look alike,
+// or if an older log shows that their gateway has never given those numbers up. A removal writes over that record.
 func (rec recollection) renews(c Claim, k Known) bool {
-	if c.route() != k.Route() {
+	switch {
+	case c.route() != k.Route():
+		return false
+	case rec.ids[c.route()] == k.ID && slices.Equal(c.Member.Networks, k.Networks):
+		return true
+	case c.Vacant || rec.r.Format() >= roster.SubnetFormat:
 		return false
 	}
-	alike := rec.ids[c.route()] == k.ID && slices.Equal(c.Member.Networks, k.Networks)
-	return alike || !slices.ContainsFunc(rec.r.Vacancies(), func(v roster.Vacancy) bool { return v.Released && v.Same(k.Vacancy) })
+	return !slices.ContainsFunc(rec.r.Vacancies(), k.Same)
 }
 
 // claimUntraced remembers each untraced subnet, and claims it behind its gateway as that was.

@@ -118,6 +118,7 @@ func (d *draft) watchSubnets(asked *Change) (follow func()) {
 }
 
 func (st subnetStep) follow() {
+	st.releaseByName()
 	for _, v := range st.closedBefore {
 		if st.Has(v.Gateway) && st.releases(v.Route()) {
 			st.setReleased(v.Gateway, v.Subnet)
@@ -147,6 +148,22 @@ func (st subnetStep) follow() {
 	}
 	slices.SortFunc(table, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
 	st.settings.Subnets = withoutSettled(table)
+}
+
+// releaseByName records the release of each removed gateway's route that the log has never given an id.
+func (st subnetStep) releaseByName() {
+	if len(st.dropped) == 0 {
+		return
+	}
+	for _, v := range st.Vacancies() {
+		route := v.Route()
+		if !v.Released || !st.releases(route) || st.Has(v.Gateway) {
+			continue
+		}
+		if !st.Guards(route) && !slices.Contains(st.settings.FirstSubnets, route) {
+			st.settings.ReleasedRoutes = amend(st.settings.ReleasedRoutes, nil, []Route{route})
+		}
+	}
 }
 
 // passOn gives a subnet that has left its gateway to its heirs, or else closes or releases it.

@@ -59,7 +59,8 @@ type settings struct {
 	Subnets    []Subnet `cbor:"150,keyasint,omitempty"`
 	LastSubnet SubnetID `cbor:"151,keyasint,omitempty"`
 	// FirstSubnets holds the route that each id had when the switch to SubnetFormat gave it out.
-	FirstSubnets []Route `cbor:"152,keyasint,omitempty"`
+	FirstSubnets   []Route `cbor:"152,keyasint,omitempty"`
+	ReleasedRoutes []Route `cbor:"153,keyasint,omitempty"`
 }
 
 // ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.

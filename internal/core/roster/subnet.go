@@ -70,6 +70,11 @@ func (r *Roster) SubnetsAtSwitch() map[Route][]SubnetID {
 	return ids
 }
 
+// ReleasedByName reports whether the admins have released a removed gateway's route that had no id, as when format 1 had forgotten it.
+func (r *Roster) ReleasedByName(route Route) bool {
+	return slices.Contains(r.settings.ReleasedRoutes, route)
+}
+
 // Guards reports whether a subnet that nobody has released has that route.
 func (r *Roster) Guards(route Route) bool {
 	return slices.ContainsFunc(r.Subnets(), func(s Subnet) bool { return s.Route() == route })
