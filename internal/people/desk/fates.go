@@ -19,29 +19,26 @@ type fate struct {
 	Since uint64 `json:"since"`
 }
 
-// fates follows the answers in a page's query, as of a table whose log ends at head.
-func (d *Desk) fates(ctx context.Context, asked []string, t *wallet.Table, head uint64, alone bool) (fates []fate, err error) {
+// fates follows the answers in a page's query, as of a table whose log ends at head. It never fails, since the cards must show in any case.
+func (d *Desk) fates(ctx context.Context, asked []string, t *wallet.Table, head uint64, alone bool) (fates []fate) {
 	answers, since := make([]wallet.Answer, min(len(asked), maxAnswers)), head
 	for i := range answers {
-		if err := json.Unmarshal([]byte(asked[i]), &answers[i]); err != nil {
-			return nil, err
+		if json.Unmarshal([]byte(asked[i]), &answers[i]) != nil {
+			return nil
 		}
 		since = min(since, answers[i].Since)
 	}
-	var entries []api.Entry
-	if since < head {
-		if entries, err = d.cfg.Device.Log(ctx, api.LogQuery{From: since + 1, Limit: tracedEntries}); err != nil {
-			return nil, err
-		}
-	}
 	read := min(head, since+tracedEntries)
-	entries = slices.DeleteFunc(entries, func(e api.Entry) bool { return e.Position > read })
+	entries, err := d.entries(ctx, since+1, read)
+	if err != nil {
+		return nil
+	}
 
 	d.memo.mu.Lock() // a table's ledger is not safe for concurrent use
 	defer d.memo.mu.Unlock()
 	for _, a := range answers {
-		f, found := fate{Since: a.Since}, trace(a, entries, read)
-		if read == head || found.Logged || found.Gap {
+		f, found := fate{wallet.Fate{Vague: true}, a.Since}, trace(a, entries, read)
+		if current := read == head && a.Since <= head; current || found.Logged || found.Gap {
 			f.Fate = t.Fate(a, found, alone)
 		}
 		if !found.Gap || f.Final {
@@ -49,7 +46,15 @@ func (d *Desk) fates(ctx context.Context, asked []string, t *wallet.Table, head 
 		}
 		fates = append(fates, f)
 	}
-	return fates, nil
+	return fates
+}
+
+func (d *Desk) entries(ctx context.Context, first, last uint64) ([]api.Entry, error) {
+	if first > last {
+		return nil, nil
+	}
+	entries, err := d.cfg.Device.Log(ctx, api.LogQuery{From: first, Limit: tracedEntries})
+	return slices.DeleteFunc(entries, func(e api.Entry) bool { return e.Position > last }), err
 }
 
 // trace looks for an answer's item among some entries, which should reach from its Since to the position read.

@@ -3,6 +3,8 @@ package desk
 import (
 	"context"
 	"encoding/json"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -51,12 +53,20 @@ func TestAnAnswerIsFollowedThroughALongLog(t *testing.T) {
 		for turn := 0; got.Text == "" && turn < head/tracedEntries; turn++ {
 			asked, err := json.Marshal(answer)
 			r.must(err)
-			fates, err := r.fates(t.Context(), []string{string(asked)}, table, head, false)
-			r.must(err)
+			fates := r.fates(t.Context(), []string{string(asked)}, table, head, false)
 			got, answer.Since = fates[0], fates[0].Since
 		}
 		if !strings.Contains(got.Text, want) || c.log.read > head {
 			t.Errorf("want %q, got %+v after %d entries", want, got, c.log.read)
+		}
+	}
+}
+
+func TestAnAnswerThatTheDeskCannotFollowHidesNoCard(t *testing.T) {
+	r := enrolled(t)
+	for _, answer := range []string{`{`, `{"deed":"You approved it.","since":99}`} { // the desk's log is behind
+		if reply := r.reply("GET state?answer="+url.QueryEscape(answer), browserToken, ""); reply.Code != http.StatusOK || strings.Contains(reply.Body.String(), "You approved") {
+			t.Errorf("%s gives %s", answer, reply.Body)
 		}
 	}
 }

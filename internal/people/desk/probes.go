@@ -72,11 +72,16 @@ type probes struct {
 	seals    map[wire.Key]*probe[string] // by the voucher that a card would remove
 }
 
-// alone reports whether the device is out of touch with the other sites.
-func (d *Desk) alone(status api.Status, l *chain.Ledger) bool {
+// isolation says how the device is out of touch with the other sites, if it is.
+func (d *Desk) isolation(status api.Status, l *chain.Ledger) string {
 	const longUnheard = 10 // seconds
-	silent := d.probes.alone.latest(time.Second, d.silence(status, l))
-	return status.Unheard > longUnheard || silent != nil && *silent
+	switch silent := d.probes.alone.latest(time.Second, d.silence(status, l)); {
+	case silent != nil && *silent:
+		return "Your desk is cut off from the other clinics. It may have missed changes, and what you sign waits here until it is back. Tell your IT lead."
+	case status.Unheard > longUnheard:
+		return "Your desk cannot reach several of the clinics' gateways. It may have missed changes, and what you sign may not reach every clinic. Tell your IT lead."
+	}
+	return ""
 }
 
 // sound finds out afresh whether the device is alone, so that no state shows an answer as given that has not left it.

@@ -27,7 +27,7 @@ type state struct {
 	// Alone is set while the desk is cut off, and says so.
 	Alone string       `json:"alone,omitempty"`
 	Cards []card       `json:"cards"`
-	Found wallet.Found `json:"found"`
+	Found found `json:"found"`
 	// Owed casts the votes that decided changes wait for. An open page taps it by itself, once for each Read.
 	Owed *wallet.Tap `json:"owed,omitempty"`
 	// Waits means that some change has yet to be logged, whichever cards the page asked for.
@@ -94,9 +94,7 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	if err != nil {
 		return err
 	}
-	if d.alone(status, l) {
-		s.Alone = "Your desk is cut off from the other clinics. It may have missed changes, and what you sign waits here until it is back. Tell your IT lead."
-	}
+	s.Alone = d.isolation(status, l)
 	if err := d.cfg.Site.Trouble(); err != nil {
 		s.Warnings = append(s.Warnings, "Tell your IT lead: "+err.Error()+".")
 	}
@@ -105,10 +103,8 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	}
 	s.Position, s.Restored = l.Head().Header.Position, status.Restored
 	d.mindRestores(r, &s, admin)
-	s.Signer, s.Found = d.signerTag(), wallet.Find(l, r.FormValue("find"))
-	if s.Fates, err = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != ""); err != nil {
-		return err
-	}
+	s.Signer, s.Found = d.signerTag(), find(l, r.FormValue("find"))
+	s.Fates = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != "")
 	data, err := json.Marshal(s)
 	return unlessHeld(w, r, data, err)
 }
@@ -125,7 +121,7 @@ func (d *Desk) annotate(c *card, l *chain.Ledger, alone bool) {
 		c.Warnings = append(slices.Clip(c.Warnings), "This removes your desk's own machine. This page then stops working until your IT lead has given you a new desk.")
 	}
 	if alone && (c.Answered || c.Removed && c.ID != "") {
-		c.Status = append(slices.Clip(c.Status), "Your answer may not have left your desk, which is cut off. Until it has, the other clinics go by what they heard before.")
+		c.Status = append(slices.Clip(c.Status), "Your answer may not have left your desk, or reached every clinic. Until it has, the other clinics go by what they heard before.")
 	}
 	switch {
 	case !c.Removed || c.Device == nil:

@@ -121,14 +121,6 @@ func TestASeatingShowsItsVotes(t *testing.T) {
 	}
 }
 
-func TestASearchFindsAnOwnersDevices(t *testing.T) {
-	org := newOffice(t).org
-	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-device-2"), Owner: new("Ann Lee")}}}))
-	if found := Find(org.Ledger(), "ann"); found.Total != 1 || found.Devices[0].Owner != "Ann Lee" {
-		t.Errorf("it finds %+v", found)
-	}
-}
-
 func TestARejectionStandsWhenAnotherAdminJoinsTheRemoval(t *testing.T) {
 	o := newOffice(t)
 	id := o.propose(1, roster.Change{Remove: []wire.Key{o.org.Key("clinic-1-device-1")}})

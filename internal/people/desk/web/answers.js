@@ -27,10 +27,10 @@ export const rememberMishap = (signing, tone, text) => add(entriesOf(signing).ma
 // forget drops the answers that a note told of.
 export const forget = ({ entries }) => change((all) => all.filter(({ name, at }) => !entries.some((entry) => entry.name === name && entry.at === at)));
 
-// unsettled returns the answers to ask the desk about: first those of which the page shows nothing, and then the newest.
+// unsettled returns the answers to ask the desk about: first those of which the page shows nothing, and last those that their cards tell of.
 export async function unsettled(cards) {
-  const unsaid = (entry) => !entry.fate?.text && !cards.some((card) => card.name === entry.name);
-  return (await stored()).filter((entry) => !entry.fate?.final).sort((a, b) => unsaid(b) - unsaid(a) || b.at - a.at).slice(0, mostAsked);
+  const rank = (entry) => (entry.fate?.text ? 1 : cards.some((card) => card.name === entry.name) ? 2 : 0);
+  return (await stored()).filter((entry) => !entry.fate?.final).sort((a, b) => rank(a) - rank(b) || b.at - a.at).slice(0, mostAsked);
 }
 
 // learn takes the desk's word on the answers that were asked about.
