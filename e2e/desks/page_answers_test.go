@@ -179,7 +179,7 @@ func TestThePageSaysWhatBecameOfATakeBack(t *testing.T) {
 	reason := func() string {
 		return browser.Read(p.Tab, chromedp.Evaluate[string](`document.querySelector("input[placeholder^=Why]").value`))
 	}
-	if p.See("mislaid"); reason() != strings.Repeat("€", 180) {
+	if p.See("Remove a device"); reason() != strings.Repeat("€", 180) {
 		t.Errorf("what is left of the reason is %q", reason())
 	}
 	p.Type("Name, owner, site or tag", "clinic3-3")
@@ -189,7 +189,7 @@ func TestThePageSaysWhatBecameOfATakeBack(t *testing.T) {
 		t.Errorf("the next device gets the reason %q", reason())
 	}
 	p.Click("Back to all that waits")
-	p.See("mislaid")
+	p.See("Remove a device", "mislaid")
 	p.Click("Approve the removal")
 	p.Click("Take my approval back")
 	p.See("You took your approval back. That report is closed as a false alarm, for every admin.")

@@ -143,7 +143,12 @@ func TestThePageHidesNothingAndSaysItPlainly(t *testing.T) {
 	d.counts(queued, true)
 	d.counts(replacement, false)
 	d.Sign("admin2", atOffice, "approve", queued)
-	p.See("It waits behind change "+first, "Go to change "+first, "An approved change waits behind this one")
+	p.See("This change is approved, and waits behind change "+first, "Go to change "+first, "An approved change waits behind this one")
+	p.evaluate(`document.querySelector(".cards details").scrollIntoView({block: "end"})`)
+	p.Shoot("held-up")
+	p.Miss("To drop that change")
+	p.Click("All the ways to free it")
+	p.See("To drop that change")
 
 	const reports = 25
 	for i := range reports {

@@ -16,7 +16,7 @@ const maxFound = 100
 // found is the best of the devices that match a search.
 type found struct {
 	Devices []wallet.Device `json:"devices"`
-	Total   int      `json:"total"`
+	Total   int             `json:"total"`
 }
 
 // find returns the members that match a query, as package search reads it. An empty query matches none.
@@ -39,7 +39,7 @@ func find(l *chain.Ledger, query string) (best found) {
 	matches := search.Find(members, query)
 	best.Total = len(matches)
 	for _, i := range matches[:min(len(matches), maxFound)] {
-		best.Devices = append(best.Devices, wallet.Describe(l.Roster(), members[i].Key))
+		best.Devices = append(best.Devices, wallet.DeviceOf(l.Roster(), members[i].Key))
 	}
 	return best
 }

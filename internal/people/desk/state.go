@@ -25,9 +25,9 @@ type state struct {
 	// Asides go under the cards, folded.
 	Asides []string `json:"asides,omitempty"`
 	// Alone is set while the desk is cut off, and says so.
-	Alone string       `json:"alone,omitempty"`
-	Cards []card       `json:"cards"`
-	Found found `json:"found"`
+	Alone string `json:"alone,omitempty"`
+	Cards []card `json:"cards"`
+	Found found  `json:"found"`
 	// Owed casts the votes that decided changes wait for. An open page taps it by itself, once for each Read.
 	Owed *wallet.Tap `json:"owed,omitempty"`
 	// Waits means that some change has yet to be logged, whichever cards the page asked for.

@@ -36,7 +36,7 @@ function change(item, admins) {
       el("details", el("summary", count(item.details.length, "line")), few(item.details, 200, (line) => el("p", line))), { id: `change-${item.id}` }),
     bar(names.length, needs, names.length >= needs ? "good" : "warn"),
     el("div.pills", names.map((name) => pill(`✓ ${name}`, "good")), admins.filter((name) => !names.includes(name)).map((name) => pill(name))),
-    (item.notes ?? []).map((note) => el("p", note)),
+    few(item.notes ?? [], item.holdup ? item.notes.indexOf(item.holdup) + 1 : Infinity, (note) => el("p", note)),
     el("p.muted", "Change ", el("code", item.id), item.next && [". Next: ", el("code", item.next)]));
 }
 

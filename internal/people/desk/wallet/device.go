@@ -15,13 +15,11 @@ type Device struct {
 	Tags     []string `json:"tags"`
 }
 
-func device(r *roster.Roster, key wire.Key) Device {
+// DeviceOf describes a member, or a device that has been removed.
+func DeviceOf(r *roster.Roster, key wire.Key) Device {
 	d := Device{Name: signer.DeviceName(r, key), Key: key}
 	if m, ok := r.Member(key); ok {
 		d.Owner, d.Networks, d.Tags = m.Owner, m.Networks, m.Tags
 	}
 	return d
 }
-
-// Describe is for a search's results.
-func Describe(r *roster.Roster, key wire.Key) Device { return device(r, key) }

@@ -89,7 +89,7 @@ func TestAnApprovedCardKeepsItsCountAndNamesWhatIsInTheWay(t *testing.T) {
 		}
 		for admin := range 3 {
 			card := o.card(admin, add)
-			named := slices.Equal(card.WaitsFor, []string{obstacle, second}) && strings.Contains(strings.Join(card.Status, " "), "all its backers (admin1)")
+			named := slices.Equal(card.WaitsFor, []string{obstacle, second}) && strings.Contains(strings.Join(card.Status, " "), "all its backers (admin1)") && len(card.Status) <= 4 && len(card.Ways) >= 6
 			if card.Signed != 3 || card.Approve != nil || !named {
 				t.Fatalf("admin %d sees %+v", admin, card)
 			}

@@ -18,6 +18,8 @@ function cutOff({ device, cut_off: counted, uncounted }) {
   ];
 }
 
+const goTo = (id) => action("button.quiet", `Go to change ${id}`, () => document.getElementById(id)?.scrollIntoView());
+
 // draw makes a card. One with an unsent answer says so, and offers only to go back on it.
 function draw(card, { decide, recall }) {
   const { note, rejects, recalled } = card.unsent ?? {};
@@ -42,7 +44,8 @@ function draw(card, { decide, recall }) {
     (card.status ?? []).map((line) => el("p", line)),
     note && el("p.warning", note),
     offer(card.urgent ? "button.bad" : "button.good", approve), offer("button.quiet", reject),
-    (card.waits_for ?? []).map((id) => action("button.quiet", `Go to change ${id}`, () => document.getElementById(id)?.scrollIntoView())),
+    card.waits_for?.slice(0, 1).map(goTo),
+    card.ways && el("details", el("summary", "All the ways to free it"), card.ways.map((line) => el("p", line)), card.waits_for.slice(1).map(goTo)),
     note && !recalled && !approve && !reject && action("button.quiet", "Do not send it", recall));
 }
 
