@@ -63,16 +63,11 @@ type posting struct {
 
 func (p *posting) notice(now time.Duration) Notice { return Notice{p.Challenge, p.expires - now} }
 
-// takes reports whether an admin's answer would be news. One takes the place of another only if it is
-// from this device's head, and is later or sounder. So an admin cannot keep the mesh busy with answers.
-func (p *posting) takes(admin wire.Key, t Testimony, head chain.Slot) bool {
+// takes reports whether an answer by an admin who has seen some slot would be news. It takes the place of
+// another only if it is later, and from this device's head. So an admin cannot keep the mesh busy with answers.
+func (p *posting) takes(admin wire.Key, seen, head chain.Slot) bool {
 	i := slices.IndexFunc(p.answers, func(a *Answer) bool { return a.Admin == admin })
-	if p.Over || i < 0 {
-		return !p.Over
-	}
-	held := p.answers[i]
-	sounder := held.Seen == head && held.Recovered && !t.Recovered
-	return t.Seen == head && (held.Seen.Compare(head) < 0 || sounder)
+	return !p.Over && (i < 0 || seen == head && p.answers[i].Seen.Compare(head) < 0)
 }
 
 // A Board holds the challenges that one device has heard or made, and their answers.
@@ -156,7 +151,7 @@ func (b *Board) expire(now time.Duration) {
 func (b *Board) Open(now time.Duration, admin wire.Key) (open []Challenge) {
 	b.expire(now)
 	for _, p := range b.posted {
-		if head := b.host.Ledger().Head().Header.Slot; p.takes(admin, Testimony{Seen: head}, head) {
+		if head := b.host.Ledger().Head().Header.Slot; p.takes(admin, head, head) {
 			open = append(open, p.Challenge)
 		}
 	}
@@ -254,7 +249,7 @@ func (b *Board) takeAnswer(from wire.Key, a *Answer) error {
 	}
 	l, nonces := b.host.Ledger(), lists.Set(a.Nonces)
 	answered := lists.Filter(b.posted, func(p *posting) bool {
-		return nonces[p.Nonce] && p.takes(a.Admin, a.Testimony, l.Head().Header.Slot)
+		return nonces[p.Nonce] && p.takes(a.Admin, a.Seen, l.Head().Header.Slot)
 	})
 	switch {
 	case len(answered) == 0:

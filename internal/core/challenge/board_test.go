@@ -108,19 +108,21 @@ func TestOnlyAnAdminsOwnWordsOnAnOpenNonceAreAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAnAdminsAnswerIsReplacedOnlyByASounderOneFromTheHead(t *testing.T) {
+func TestAnAdminsAnswerIsReplacedOnlyByALaterOneFromTheHead(t *testing.T) {
 	r := newRing(t)
+	r.org.Fill(1, 0)
+	r.ledger = r.org.Ledger()
 	r.devices[0].ask(1)
 	head := r.ledger.Head().Header.Slot
 	for i, c := range []struct {
 		Testimony
 		taken bool
 	}{
-		{Testimony{Seen: head, Recovered: true}, true},
-		{Testimony{Seen: head, Recovered: true, Voted: []Vote{{}}}, false},
+		{Testimony{}, true},
+		{Testimony{Voted: []Vote{{}}}, false},
 		{Testimony{Seen: chain.Slot{Term: 9}}, false},
-		{Testimony{Seen: head}, true},
-		{Testimony{Seen: head, Voted: []Vote{{}}}, false},
+		{Testimony{Seen: head, Recovered: true}, true},
+		{Testimony{Seen: head}, false},
 	} {
 		if err := r.devices[2].answer(r.org.Admins[0], c.Testimony, nil); (err == nil) != c.taken {
 			t.Errorf("answer %d gave %v", i, err)
