@@ -20,6 +20,9 @@ type Doubt struct {
 	Silent []string `json:"silent,omitempty"`
 	// Withdrawn means that this admin has taken its vote back.
 	Withdrawn bool `json:"withdrawn"`
+	// Deniable means that enough admins never voted for it, and Callable that a roll call could ask every device that may have saved it.
+	Deniable bool `json:"deniable"`
+	Callable bool `json:"callable"`
 
 	// Item is the change itself.
 	Item Item `json:"-"`
@@ -37,7 +40,10 @@ func (s *Session) Doubts() (doubts []Doubt) {
 	for _, id := range slices.SortedFunc(maps.Keys(changes), wire.Hash.Compare) {
 		c := changes[id]
 		item, refusal := newItem(s.Tip.Roster, false, s.names.of(c, id)), s.rules.MayBeSaved(c, id)
-		doubts = append(doubts, Doubt{ID: item.ID, Summary: item.Summary, Silent: refusal.Silent, Withdrawn: refusal.Withdrawn, Item: item})
+		doubts = append(doubts, Doubt{
+			ID: item.ID, Summary: item.Summary, Silent: refusal.Silent, Withdrawn: refusal.Withdrawn, Item: item,
+			Deniable: s.Droppable(s.Head.Roster.Authority(), id), Callable: s.noneRemovedSince(c.Base),
+		})
 	}
 	return doubts
 }
@@ -55,13 +61,18 @@ func (s *Session) NeverSaved(items ...Item) {
 }
 
 // RollCallSettles reports whether a doubt is over once every member has shown that it holds this device's withdrawals and no
-// more votes. None has then saved the change, and none will count this admin's vote for it. A removed device cannot be asked.
+// more votes. None has then saved the change, and none will count this admin's vote for it.
 func (s *Session) RollCallSettles(d Doubt) bool {
 	c := d.Item.Change()
-	if !s.device.Rejects(s.rules.Self, &c, d.Item.id) || len(s.Unlogged) > 0 {
+	return s.device.Rejects(s.rules.Self, &c, d.Item.id) && s.noneRemovedSince(c.Base)
+}
+
+// noneRemovedSince reports whether every device that was a member at a position is known to be one still, and so can be asked.
+func (s *Session) noneRemovedSince(base uint64) bool {
+	if len(s.Unlogged) > 0 {
 		return false
 	}
-	for position := s.Head.Header.Position; position > c.Base; position-- {
+	for position := s.Head.Header.Position; position > base; position-- {
 		r, held := s.Ledger.Record(position)
 		if !held {
 			return false

@@ -77,6 +77,19 @@ func TestTheRefusalNamesWhomToAsk(t *testing.T) {
 	}
 }
 
+func TestAChangeBehindAnotherSaysWhoseVotesThatOneLacks(t *testing.T) {
+	w := typo(t, 9, 0)
+	ahead, behind := w.propose(6, w.mesh, w.add("ahead")), w.propose(6, w.mesh, w.add("behind"))
+	w.approve(w.mesh, "", 7, 8, 9)
+	_ = w.tryApprove(1, w.mesh, "")
+	want := "This change is approved, and needs 1 more of the admins to vote for its place in the log: admin2, admin3, admin4, admin5, or admin1 once they confirm"
+	for _, id := range []string{ahead, behind} {
+		if holdup := w.item(id).Holdup; !strings.HasPrefix(holdup, want) {
+			t.Errorf("%s\n%s", holdup, w)
+		}
+	}
+}
+
 // typo has admin1 propose a change and take it back.
 func typo(t *testing.T, admins, k int) *world {
 	w := newWorld(t, admins, k)

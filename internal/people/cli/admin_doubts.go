@@ -136,8 +136,14 @@ func adviseOnDoubts(doubts []signer.Doubt) (lines []string) {
 		return nil
 	}
 	ids := lists.Map(doubts, func(doubt signer.Doubt) string { return doubt.ID })
-	return append(lines, "So your key votes for nothing ahead of it. There are three ways on:",
-		"    Enough admins who never voted for it approve the later change.",
-		fmt.Sprintf("    You run 'qmesh reject %s' while every device is on. That asks them all, in a mesh of up to %d that has removed none since.", strings.Join(ids, " "), mostCalled),
-		fmt.Sprintf("    You ask the other admins, and if none completed it, approve the later change with '--never-saved %s'. If one did, approve the rejected change again.", strings.Join(ids, ",")))
+	lines = append(lines, "So your key votes for nothing ahead of it, until one of these:")
+	if lists.Every(doubts, func(doubt signer.Doubt) bool { return doubt.Deniable }) {
+		lines = append(lines, "    Enough admins who never voted for it approve the later change.")
+	}
+	if lists.Every(doubts, func(doubt signer.Doubt) bool { return doubt.Callable }) {
+		lines = append(lines, fmt.Sprintf("    You run 'qmesh reject %s' while every device is on, in a mesh of up to %d. That asks them all.", strings.Join(ids, " "), mostCalled))
+	}
+	return append(lines,
+		fmt.Sprintf("    You ask the other admins. If none completed it, approve the later change with '--never-saved %s'.", strings.Join(ids, ",")),
+		"    If one did, the admins approve the rejected change again.")
 }

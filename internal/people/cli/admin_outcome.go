@@ -154,11 +154,11 @@ func signatures(item signer.Item) string {
 		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
 	}
 	if item.Seating {
-		return fmt.Sprintf("needs no approval; its entry has %d of %d votes", len(item.Voted), item.Needs)
+		return fmt.Sprintf("needs no approval; its entry has %d of %d votes", min(len(item.Voted), item.Needs), item.Needs)
 	}
 	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
 	if item.NeedsOnlyVotes() && !item.Ordered() {
-		line = fmt.Sprintf("approved, signed by %s; its entry has %d of %d votes", signed(item.Signed, item.Needs), len(item.Voted), item.Needs)
+		line = fmt.Sprintf("approved, signed by %s; its entry has %d of %d votes", signed(item.Signed, item.Needs), min(len(item.Voted), item.Needs), item.Needs)
 	}
 	switch o := item.Order; {
 	case o != nil && o.Complete && !o.Decides && item.NeedsOnlyVotes():
