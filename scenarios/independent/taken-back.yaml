@@ -1,7 +1,7 @@
 # Admins take their signatures back from three removals and a tag. A file, a sleeper and old disks then
 # bring those signatures in again, and other admins sign, at desks that have lost power meanwhile.
 # Six have signed against ward-3 and five against ward-4, and both must stay. An admin who
-# withdrew signs against ward-5 again, and that one must go.
+# withdrew signs against ward-5 again, and that one must go. Its entry goes ahead of the tag on its voters' word.
 version: 1
 name: taken-back
 seed: 1640101
@@ -38,7 +38,7 @@ steps:
   - {at: 63s, do: command, on: clinic1-1, admin: admin4, args: [reject, $first, $second, $tag]}
   - {at: 64s, do: command, on: clinic2-1, admin: admin2, args: [reject, $second, $tag]}
   - {at: 65s, do: command, on: clinic2-1, admin: admin5, args: [reject, $first, $second, $tag]}
-  - {at: 68s, do: approve, args: [$third], approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin7}]}
+  - {at: 68s, do: approve, args: [$third, --never-saved, $tag], approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin7}]}
 random:
   - {from: 3s, until: 60s, every: 3s, faults: [{do: power-loss, on: "clinic[45]-gateway", for: 1s}, {do: kill, on: "clinic*-2", for: 1s}]}
 duration: 90s
