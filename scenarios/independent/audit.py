@@ -62,6 +62,12 @@ class Moment:
         return out & self.reach([source], among, lambda a, b: not self.blocked(b, a))
 
 
+def says_no(command, change):
+    """A command rejects the ids that follow "reject", and the one that follows --never-saved."""
+    args = command["args"]
+    return args[0] == "reject" and change in args or ("--never-saved", change) in zip(args, args[1:])
+
+
 class Run:
     """A record, with its times in seconds since the scenario began."""
 
@@ -135,14 +141,14 @@ class Run:
 
     def rejected(self, change):
         """The commands that rejected change."""
-        return [c for c in self.commands if c["args"][0] == "reject" and change in c["args"] and not c.get("exit")]
+        return [c for c in self.commands if says_no(c, change) and not c.get("exit")]
 
     def approvers(self, change, before=NEVER):
         """The admins whose last word was for change. A list that the record cut short is taken to name all that was proposed before it."""
         def names(c):
             listed = c["args"] == ["approve", "--all"] and (
                 change in c.get("stderr", "") or len(c.get("stderr", "")) >= RECORDED and self.proposals[change]["began"] < c["began"])
-            return listed or c["args"][0] != "reject" and change in c["args"] or change in c.get("stdout", "")
+            return listed or not says_no(c, change) and change in c["args"] or change in c.get("stdout", "")
 
         withdrawn = {c["admin"]: c["began"] for c in self.rejected(change) if c["ended"] + WORD < before}
         return {c["admin"] for c in self.commands if withdrawn.get(c["admin"], -NEVER) < c["began"] < before and names(c)}

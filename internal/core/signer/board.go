@@ -29,6 +29,7 @@ type board struct {
 	signers   map[*chain.Node][]wire.Key // who may sign an opener
 	queues    map[wire.Key]map[*chain.Node]bool
 	open      map[*chain.Node]bool
+	lacks     map[*chain.Node]lack
 	obstacles func() []*held
 	disowned  func() map[wire.Hash]bool
 }
@@ -55,7 +56,7 @@ func read(v *safety.View, known names) *board {
 // count takes in the votes on some of the board's entries.
 func (b *board) count(nodes ...*chain.Node) {
 	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
-	b.open, b.obstacles = map[*chain.Node]bool{}, sync.OnceValue(b.findObstacles)
+	b.open, b.lacks, b.obstacles = map[*chain.Node]bool{}, map[*chain.Node]lack{}, sync.OnceValue(b.findObstacles)
 	b.disowned = sync.OnceValue(func() map[wire.Hash]bool {
 		return lists.Set(lists.Filter(slices.Collect(maps.Keys(b.held)), b.Disowned))
 	})

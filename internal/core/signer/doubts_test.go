@@ -272,3 +272,30 @@ func TestAPassedChangeIsOfferedAgainOnceAllItsVotersHaveRetired(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkASurveyBehindManyRejectedChanges(b *testing.B) {
+	for _, rejected := range []int{10, 400} {
+		b.Run(fmt.Sprint(rejected), func(b *testing.B) {
+			w := newWorld(b, 9, 0)
+			s := w.begin(1, w.mesh)
+			for i := range 2 * rejected {
+				item, err := s.Prepare(signer.Proposal{Change: w.add(fmt.Sprint("d", i))})
+				w.must(errors.Join(err, s.Approve(item)))
+			}
+			w.must(w.finish(s, w.mesh, signer.Options{}))
+			s = w.begin(1, w.mesh)
+			for _, item := range s.Survey().Waiting[:rejected] {
+				s.Reject(item)
+			}
+			_ = w.finish(s, w.mesh, signer.Options{})
+			for admin := 2; admin <= 5; admin++ {
+				_ = w.tryApprove(admin, w.mesh, "")
+			}
+			for b.Loop() {
+				if len(w.begin(1, w.mesh).Survey().Doubts) != rejected {
+					b.Fatal("the doubts are not shown")
+				}
+			}
+		})
+	}
+}

@@ -1,10 +1,8 @@
 package signer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -68,48 +66,6 @@ func (b *board) approvers(c *named) []wire.Key {
 		}
 	}
 	return admins
-}
-
-// explainVoters says whose votes an item lacks. Only an admin's own record shows whether it may cast one, so that is not promised.
-func (b *board) explainVoters(item *Item, standing string, best *chain.Node) {
-	a := b.Head.Roster.Authority()
-	lacks, free, doubted := item.Needs, safety.AdminKeys(a), b.doubted()
-	if best != nil {
-		line := b.Line(best)
-		first := max(slices.IndexFunc(line, func(n *chain.Node) bool { return !n.Quorate() }), 0)
-		lacks = max(line[first].Needs()-len(line[first].Backers()), shortfall(line[first]), 1)
-		if shortfall(line[first]) == 0 { // or else a voter who has signed it can still open a term that needs no denials
-			doubted = lists.Filter(doubted, func(h *held) bool { return first == 0 && !slices.Contains(line[0].Header.Drops, h.id) })
-		}
-		free = lists.Without(free, line[first].Backers())
-	}
-	var bound []wire.Key
-	for _, h := range doubted {
-		bound = append(bound, lists.Among(safety.AdminKeys(a), lists.Without(b.boundBy(h), bound))...)
-	}
-	if best != nil && shortfall(b.front(best)) == 0 {
-		bound = lists.Among(bound, free)
-	}
-	var who []string
-	if free = lists.Without(free, bound); len(free) > 0 {
-		who = append(who, list(adminNames(a, free)))
-	}
-	advice := "Each one's next command or agent casts the vote, or says why it cannot."
-	if len(bound) > 0 {
-		ids := lists.Map(doubted[:min(len(doubted), shownObstacles)], func(h *held) string { return h.public.Short() })
-		who = append(who, fmt.Sprintf("%s once they confirm that nobody completed the rejected change %s", list(adminNames(a, bound)), list(ids)))
-		advice = "They voted for that change, which a cut-off device may have saved. Their next command says how to go on."
-	}
-	item.Holdup = fmt.Sprintf("%s, and needs %d more of the admins to vote for its place in the log: %s.", standing, lacks, cmp.Or(strings.Join(who, ", or "), "whoever signs it again"))
-	item.Notes = append(item.Notes, item.Holdup, advice)
-}
-
-// shortfall returns how many more admins must deny what an entry drops.
-func shortfall(n *chain.Node) (most int) {
-	for _, drop := range n.Header.Drops {
-		most = max(most, n.Shortfall(drop))
-	}
-	return most
 }
 
 // explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.

@@ -129,11 +129,15 @@ func (s *sitting) everyMemberIsAware(ctx context.Context) bool {
 
 // adviseOnDoubts says how the owner can free its vote.
 func adviseOnDoubts(doubts []signer.Doubt) (lines []string) {
-	for _, doubt := range doubts {
+	const shown = 8
+	for _, doubt := range doubts[:min(len(doubts), shown)] {
 		lines = append(lines, fmt.Sprintf("Your vote may have saved the rejected change %s at a device that is cut off: %.200s.", doubt.ID, doubt.Summary))
 	}
 	if len(doubts) == 0 {
 		return nil
+	}
+	if more := len(doubts) - shown; more > 0 {
+		lines = append(lines, fmt.Sprintf("So may your votes for %d more.", more))
 	}
 	ids := lists.Map(doubts, func(doubt signer.Doubt) string { return doubt.ID })
 	lines = append(lines, "So your key votes for nothing ahead of it, until one of these:")

@@ -29,19 +29,28 @@ func (s *Signer) Clear(id wire.Hash) {
 	}
 }
 
-// clearedMark covers the admin's last word on a change, and its votes for it.
+// clearedMark covers the admin's last word on a change.
 func (s *Signer) clearedMark(id wire.Hash) wire.Hash {
-	var entries []wire.Hash
-	for _, b := range s.Record.Votes {
-		if _, ids, _ := s.Contents(b.Entry); slices.Contains(ids, id) { // the admin opened it before voting
-			entries = append(entries, b.Vote.Entry)
-		}
-	}
 	return wire.Digest("cleared/1", struct {
-		Change  wire.Hash
-		Word    uint64
-		Entries []wire.Hash
-	}{id, s.Ledger.HeardOn(s.Self, nil, []wire.Hash{id}).Of(s.Self), entries})
+		Change wire.Hash
+		Word   uint64
+	}{id, s.Ledger.HeardOn(s.Self, nil, []wire.Hash{id}).Of(s.Self)})
+}
+
+// cleared reports whether a roll call has found a withdrawal that takes back all the admin's votes for a change. It may have cast one since, on a quorum's word.
+func (s *Signer) cleared(id wire.Hash) bool {
+	if !s.Record.Rejects(s.clearedMark(id)) {
+		return false
+	}
+	return slices.ContainsFunc(s.Ledger.WithdrawalsFor(wire.Key(id)), func(w chain.Withdrawal) bool {
+		return w.Admin == s.Self && !slices.ContainsFunc(s.Record.Votes, func(b Ballot) bool {
+			if !Above(b.Entry.Header.Slot, w.Through) {
+				return false
+			}
+			_, ids, _ := s.Contents(b.Entry) // the admin opened it before voting
+			return slices.Contains(ids, id)
+		})
+	})
 }
 
 // Doubts returns, by id, the rejected changes that this admin passes over only with denials, a roll call or the word that they were NeverSaved.
@@ -64,7 +73,7 @@ func (s *Signer) Doubts() map[wire.Hash]*roster.Change {
 
 // InDoubt reports whether a rejected change would bind this admin, had it voted for that.
 func (s *Signer) InDoubt(c *roster.Change, id wire.Hash) bool {
-	return KeepsItsPlace(c) && !slices.Contains(s.neverSaved, id) && !s.Record.Rejects(s.clearedMark(id))
+	return KeepsItsPlace(c) && !slices.Contains(s.neverSaved, id) && !s.cleared(id)
 }
 
 // checkAbandoned refuses to leave out, with no denials, a change that the admin has voted for.
