@@ -55,7 +55,7 @@ func (l *Ledger) convict(p *Proof) {
 	l.disk.put(proofKey(p.Admin), wire.Encode(p))
 	l.news.Convicted = append(l.news.Convicted, p.Admin)
 	l.news.Urgent.Proofs = append(l.news.Urgent.Proofs, *p)
-	if l.shuns(p.Admin) {
+	if l.Disqualified(p.Admin) {
 		l.shedConvicts()
 	}
 }

@@ -295,7 +295,7 @@ func (l *Ledger) makeCertificate(key wire.Key, more ...Order) RemovalCertificate
 	if l.passing() || len(SignaturesIn(orders)) < l.judges.Present().K {
 		return nil
 	}
-	serving := removal.Keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) && !l.shuns(s.Admin) })
+	serving := removal.Keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) && !l.Disqualified(s.Admin) })
 	return removal.Certify(l.Unwithdrawn(serving), l.judges, l.judges.Present())
 }
 

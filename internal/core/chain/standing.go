@@ -123,7 +123,7 @@ func (l *Ledger) standing(admin wire.Key, keys []wire.Key) error {
 	switch {
 	case !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.legacy.Adds(admin, key) && !l.logged(key) }):
 		return fmt.Errorf("%w: %s cannot sign a removal order", ErrNotAdmin, admin.Short())
-	case l.shuns(admin):
+	case l.Disqualified(admin):
 		return fmt.Errorf("%w: %s has signed twice, which takes back its signature on a removal order", ErrWithdrawn, admin.Short())
 	case l.tookBack(admin, keys):
 		return fmt.Errorf("%w: %s has taken back its signature on a removal order", ErrWithdrawn, admin.Short())

@@ -105,7 +105,7 @@ func (l *Ledger) QuorumAt(position uint64) int {
 
 // worthHolding returns the serving admins' approvals in a tally. Withdrawn ones stay only in a quorum (W3).
 func (l *Ledger) worthHolding(c *roster.Change, t Tally) (_ Tally, whole bool) {
-	t = t.filter(func(a Approval) bool { return l.head.mandate.isAdmin(a.Admin) && !l.shuns(a.Admin) })
+	t = t.filter(func(a Approval) bool { return l.head.mandate.isAdmin(a.Admin) && !l.Disqualified(a.Admin) })
 	if l.decides(l.countable(t)) {
 		return t, true
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/signer"
 )
@@ -70,14 +71,16 @@ func TestAConvictsSignatureCountsTowardsNoRemoval(t *testing.T) {
 }
 
 func TestADeviceWithTheEvidenceCompletesNoRemovalWithAConvict(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	unaware := w.mesh.Clone()
-	w.signRemoval(w.mesh, 1, 2, 3, 4)
-	w.doubleSign(9)
-	delete(w.records, 9)
-	w.signRemoval(unaware, 9)
-	if w.sync(unaware); !w.mesh.Frozen() || w.mesh.Barred(w.org.Key(texted)) || unaware.Barred(w.org.Key(texted)) {
-		t.Fatalf("four admins and a convict removed it\n%s", w)
+	for _, format := range []uint64{4, roster.LatestFormat} {
+		w := newWorldIn(t, format, 9, 0)
+		unaware := w.mesh.Clone()
+		w.signRemoval(w.mesh, 1, 2, 3, 4)
+		w.doubleSign(9)
+		delete(w.records, 9)
+		w.signRemoval(unaware, 9)
+		if w.sync(unaware); !w.mesh.Frozen() || w.mesh.Barred(w.org.Key(texted)) || unaware.Barred(w.org.Key(texted)) {
+			t.Fatalf("in format %d, four admins and a convict removed it\n%s", format, w)
+		}
 	}
 }
 

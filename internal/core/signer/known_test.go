@@ -174,18 +174,6 @@ func TestKnownIssueARecordAloneCannotGoOnFromALostLog(t *testing.T) {
 	}
 }
 
-func TestInFormat4AConvictStillCompletesARemovalThatOthersSignedUnawares(t *testing.T) {
-	w := newWorldIn(t, 4, 9, 0)
-	unaware := w.mesh.Clone()
-	w.signRemoval(w.mesh, 1, 2, 3, 4)
-	w.doubleSign(9)
-	delete(w.records, 9)
-	w.signRemoval(unaware, 9)
-	if w.sync(unaware); !w.mesh.Barred(w.org.Key(texted)) {
-		t.Fatal("the convict no longer counts: take this out of the known issues")
-	}
-}
-
 // This is a limit. The seal is on no member, so the honest admins and their roll call see just what they would if the liar had never voted.
 func TestLimitALiarWithAHiddenSealForksTheLogOnceTheVouchersAreCalledDestroyed(t *testing.T) {
 	w := bereft(t, 3)

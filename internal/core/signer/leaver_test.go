@@ -45,7 +45,7 @@ func TestALeaverLosesADeviceOfWhichNoSignersDeviceHadHeard(t *testing.T) {
 		"added":                {5, added, 1},
 		"added in format 4":    {4, added, 1},
 		"replaced":             {5, replaced, 1},
-		"replaced in format 4": {4, replaced, 5},
+		"replaced in format 4": {4, replaced, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := crossedLeaver(t, c.format, c.gift)
@@ -76,13 +76,6 @@ func TestARejectedLeavingAsksForNoSuccessorsRemoval(t *testing.T) {
 		if w.land(replaced(w), 1, 2, 3); len(w.begin(5, w.mesh).Survey().Waiting) > 0 {
 			t.Errorf("after rejections by %v, this waits: %+v", rejecters, w.begin(5, w.mesh).Survey().Waiting)
 		}
-	}
-}
-
-// This passes while its fault shows.
-func TestKnownIssueInFormat4OnlyItsSignersSeeThatALeaverKeptAReplacement(t *testing.T) {
-	if w := crossedLeaver(t, 4, replaced); len(signer.Survey(w.mesh).Waiting) > 0 {
-		t.Error("if the bug is gone, take it out of the known issues")
 	}
 }
 

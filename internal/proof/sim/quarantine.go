@@ -105,8 +105,7 @@ func (o *oracle) accusations(l *chain.Ledger) (all []accusation, ok bool) {
 			for _, key := range order.Keys {
 				var against []chain.Withdrawal
 				for _, other := range admins {
-					overrules := other.Key != admin.Key || l.Roster().Format() < 5
-					if word := last[opinion{other.Key, key}]; overrules && slices.Contains(word.Opposes, admin.Key) {
+					if word := last[opinion{other.Key, key}]; other.Key != admin.Key && slices.Contains(word.Opposes, admin.Key) {
 						against = append(against, word)
 					}
 				}
@@ -165,7 +164,7 @@ func (o *oracle) checkSuspended(n *node) {
 	for _, a := range all {
 		m, member := n.view.Member(a.key)
 		switch {
-		case !member || slices.Contains(l.Convicted(), a.admin) && r.Format() >= 5:
+		case !member || slices.Contains(l.Convicted(), a.admin):
 		case a.rejected:
 			o.w.seen["releases by a quorum"]++
 		case slices.Contains(before.accusations, accusation{a.admin, a.key, true}):
