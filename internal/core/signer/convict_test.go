@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 

@@ -157,15 +157,10 @@ func TestAGrowthThatClosesAQuorumWaitsForTheDesksCheck(t *testing.T) {
 }
 
 func TestAnAdminWhoTookASuspensionBackIsOverruledOnlyByAQuorumOfOthers(t *testing.T) {
-	if !suspendsAgain(t, 5, 2) || suspendsAgain(t, 5, 3) {
-		t.Error("want the phone suspended after two others rejected the first alarm, and not after three")
-	}
-}
-
-// This is expected to fail: it passes while the bug shows. Released devices judge format 4 so.
-func TestKnownIssueATakeBackHelpsToOverruleItsAdminInFormat4(t *testing.T) {
-	if suspendsAgain(t, 4, 2) {
-		t.Error("the bug is gone")
+	for _, format := range []uint64{4, roster.LatestFormat} {
+		if !suspendsAgain(t, format, 2) || suspendsAgain(t, format, 3) {
+			t.Errorf("in format %d, want the phone suspended after two others rejected the first alarm, and not after three", format)
+		}
 	}
 }
 
