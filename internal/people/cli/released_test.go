@@ -25,7 +25,7 @@ func TestUpgradeOfALogInFormat3(t *testing.T) {
 }
 
 func TestBesideThePreviousRelease(t *testing.T) {
-	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar",
+	besideRelease(t, builds.Previous, "previous", "testdata/switch-subnets.txtar", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar",
 		"testdata/mixed-files.txtar", "testdata/going-back.txtar")
 }
 
