@@ -42,6 +42,7 @@ func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lin
 	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
+	p.redials(c.Edit)
 	p.newNetworks(c)
 	p.subnets()
 	if a := after.Authority(); c.TouchesAdmins() && !judges.SameAdmins(r.Authority()) {

@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"slices"
+
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/roster"
 )
@@ -37,5 +39,19 @@ func (p *previewer) formerPair(old *roster.Member) {
 	}
 	if lost := lists.Without(old.Shared, gateway.Shared); len(lost) > 0 {
 		p.say("WARNING: %s gives up the shared address %s, by which its machines and phones may know it", gateway.Name, list(lost))
+	}
+}
+
+// redials names the phones that stay behind their gateway, and are said to know it by its own key.
+func (p *previewer) redials(edits []roster.MemberEdit) {
+	var names []string
+	for _, e := range edits {
+		old, was := p.before.Member(e.Key)
+		if m, is := p.after.Member(e.Key); was && is && m.Via == old.Via && !slices.Equal(m.Dials, old.Dials) {
+			names = append(names, m.Name)
+		}
+	}
+	if names != nil {
+		p.say("WARNING: first give %s the settings from 'qmesh phone show', since a pair then drops any earlier gateway's key", some(names))
 	}
 }

@@ -45,11 +45,12 @@ func (p *previewer) subnets() {
 // releases says which subnets devices stop guarding, and which they cannot.
 func (p *previewer) releases() {
 	var released, untraced, kept []string
-	for _, route := range p.after.ReleasedSince(p.before) {
+	routes := p.after.ReleasedSince(p.before)
+	for _, route := range routes {
 		released = append(released, p.behind(route))
 	}
 	for _, s := range p.after.Subnets() {
-		if s.State == roster.Untraced && p.before.Format() < roster.SubnetFormat && p.after.Carrier(s.Gateway) == s.Gateway {
+		if s.State == roster.Untraced && p.mayBeReleased(s, routes) {
 			untraced = append(untraced, p.behind(s.Route()))
 		}
 	}
@@ -62,12 +63,21 @@ func (p *previewer) releases() {
 		p.say("devices stop guarding %s, and may then send there unencrypted", some(released))
 	}
 	if untraced != nil {
-		p.say("devices that knew %s go on guarding those numbers, which another gateway has: if they were released, say so again with 'qmesh route remove' after the switch", some(untraced))
+		p.say("devices that knew %s go on guarding those numbers, which another gateway has: if they were released, say so with 'qmesh route remove' once this is accepted", some(untraced))
 	}
 	if kept != nil {
 		p.say("WARNING: a log in format %d cannot release %s, so devices go on guarding it, and lose a LAN with those numbers: run 'qmesh set format %d' first",
 			p.after.Format(), some(kept), roster.SubnetFormat)
 	}
+}
+
+// mayBeReleased picks when to speak of an untraced subnet: at the switch, or if its gateway has an heir, once that one releases it.
+func (p *previewer) mayBeReleased(s roster.Subnet, released []roster.Route) bool {
+	heir := p.after.Carrier(s.Gateway)
+	if p.before.Format() < roster.SubnetFormat {
+		return !p.after.Guards(roster.Route{Gateway: heir, Hosts: s.Hosts}) || heir == s.Gateway
+	}
+	return heir != s.Gateway && slices.Contains(released, roster.Route{Gateway: heir, Hosts: s.Hosts})
 }
 
 func (p *previewer) behind(route roster.Route) string {
