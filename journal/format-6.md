@@ -42,7 +42,7 @@ A route that was given up earlier is harder. If no gateway has any of its number
 | 24281, 43925 | For a route with no id, any later vacancy passed for a release, even a handover's. | The log lists the routes that were released by name. |
 | 712 | Only a route with exactly the same numbers inherited. When it was released, a narrower one still had the machines. | Every overlapping route inherits. |
 
-Three more failures were the test's own. It did not know that a /23 can pass to two /24s, that a removed gateway's networks can be edited, or that `route remove` of an untraced route is the admins' word. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
+The other failures were the test's own. It did not know that a /23 can pass to two /24s, that a removed gateway's networks can be edited, or that `route remove` of an untraced route is the admins' word. And in three of about 74,000 histories, an older format had already lost a subnet by a failed handover, and the admins were later shown the release of its numbers under another route. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
 
 ## The keys that a phone dials
 
@@ -67,3 +67,17 @@ A phone ignores a call that is dated no later than the last one under the same k
 ## Public subnets
 
 The app's list of addresses is fixed, so the log itself now takes no subnet or range outside the private blocks while any phone is enrolled. A tool's check alone missed a phone that was enrolled while the route waited. The cost is that a mesh with phones cannot take on a LAN with public numbers. Listing the whole internet in the settings would allow it, but the gateway would then carry all of a phone's traffic.
+
+## Cost
+
+`BenchmarkSubnets`, with 1,400 clinics that all route the same numbers, on a busy machine:
+
+| | format 5 | format 6 |
+|---|---|---|
+| apply a laptop's removal | 0.2 ms | 0.2 ms |
+| apply a gateway's removal | 1.9 ms | 4.8 ms |
+| apply one entry with a change of route for each clinic | 0.5 s | 1.1 s |
+| lay out the addresses for one clinic's laptop | 0.8 ms | 1.9 ms |
+| the same for a device in every clinic | 70 ms | 27 ms |
+
+The switch takes 7 ms. The first version compared every route at each change, and took 12 ms for a gateway's removal.

@@ -136,8 +136,8 @@ func (h *history) land(i intent) {
 			l.known = slices.DeleteFunc(l.known, func(route roster.Route) bool { return route == released || route == i.releases })
 		}
 		switch {
-		case l.lost:
-			l.released = slices.Contains(r.ReleasedSince(before), l.at) // as the admins were shown
+		case l.lost: // it has no route, so it goes once the admins are shown the release of its numbers
+			l.released = slices.ContainsFunc(r.ReleasedSince(before), func(route roster.Route) bool { return route.Hosts.Overlaps(l.hosts) })
 		case slices.ContainsFunc(now, at(l.at)):
 		case l.at == released:
 			l.released = true
@@ -195,7 +195,7 @@ func (h *history) look() {
 
 func TestAfterAnyHistoryALaptopThatWasOffGuardsEachSubnetThatItKnewAndNobodyReleased(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{554, 712, 10135, 15036, 24281, 30220, 43925} // which once failed
+	seeds := []uint64{554, 712, 10135, 15036, 17822, 24281, 30220, 43925, 67356, 77736} // which once failed
 	for seed := range *histories {
 		seeds = append(seeds, *firstHistory+seed)
 	}
