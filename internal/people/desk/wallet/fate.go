@@ -119,7 +119,7 @@ func (t *Table) fate(a Answer, trace Trace, alone bool) Fate {
 		return t.logged(a, trace)
 	case waits && decided(item) && a.opposes() && slices.Contains(item.Signed, t.admin):
 		return Fate{Text: "But that came too late: enough admins had approved it, so it will take effect.", Tone: "bad"}
-	case shown && (card.Answered || card.Approve == nil || a.Deed == didVote):
+	case shown && (!card.asks() || a.Deed == didVote):
 		return Fate{}
 	case shown:
 		return Fate{Text: askedAgain, Tone: "warn"}
@@ -132,6 +132,9 @@ func (t *Table) fate(a Answer, trace Trace, alone bool) Fate {
 	}
 	return t.stopped(a)
 }
+
+// asks reports whether a card wants a decision that the admin has not given.
+func (c Card) asks() bool { return c.Approve != nil && !c.Approve.Votes && !c.Answered && !c.Removed }
 
 func (a Answer) removesOnlyThose() bool {
 	return a.Item == signer.ID(&roster.Change{Remove: a.Removes})
