@@ -9,27 +9,17 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/people/search"
 )
 
 const ownerHelp = "the `PERSON` who has them: a name, address or staff number"
 
 // tidyOwner returns an owner as the log keeps it, without the differences that nobody can see. "None" is nobody.
 func tidyOwner(typed string) string {
-	visible := strings.Map(func(r rune) rune {
-		switch {
-		case r == '’':
-			return '\''
-		case unicode.Is(unicode.Cf, r):
-			return -1
-		}
-		return r
-	}, typed)
-	if owner := norm.NFC.String(strings.Join(strings.Fields(visible), " ")); !strings.EqualFold(owner, "none") {
+	if owner := search.Tidy(typed); !strings.EqualFold(owner, "none") {
 		return owner
 	}
 	return ""

@@ -21,6 +21,9 @@ type Device struct {
 // Suspended holds the Notes of a device that is in quarantine.
 var Suspended = []string{"suspended", "quarantined", "in quarantine"}
 
+// nobody is the owner of a device that has none.
+const nobody = "none"
+
 // Labels are what a device must have in full. An empty one asks for nothing.
 type Labels struct{ Network, Tag, Owner string }
 
@@ -99,7 +102,8 @@ func (c catalogue) match(t term) []closeness {
 			}
 		}
 		exactly := matches[i] == folded && (c.owners[i] != text || strings.EqualFold(d.Owner, typed))
-		if exactly || mayBeKey && strings.HasPrefix(d.Key.String(), text) {
+		unowned := t.kind == owner && text == nobody && d.Owner == ""
+		if exactly || unowned || mayBeKey && strings.HasPrefix(d.Key.String(), text) {
 			matches[i] = spelled
 		}
 	}

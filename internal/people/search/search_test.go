@@ -33,6 +33,7 @@ func TestASearchReadsWhatPeopleType(t *testing.T) {
 		"abcd":                 nil,
 		"ZOË o'neil":           {3},
 		"owner:zoë":            {3},
+		"owner:None":           {0, 1, 2, 4},
 		"owner:till":           nil,
 		"tag:till":             nil,
 
