@@ -1,4 +1,4 @@
-# The largest site of health-system.yaml and 3,000 other daemons, for 16 machines of 8 cores. The other members are in the log only.
+# The largest site of health-system.yaml and 3,000 other daemons, for 24 machines of 8 cores. The other members are in the log only.
 version: 1
 name: health-system-6000
 seed: 1
@@ -20,7 +20,8 @@ sites:
 devices:
   - {on: "*-[23]", networks: [imaging]}
   - {on: "town*-4", networks: [home, road]}
-  - {on: ["town*-gateway", hospital-gateway], threads: 4}
+  - {on: ["town*-gateway", hospital-gateway], threads: 4, cores: 4}
+  - {on: [hubs, desks, "town*-[234]", hospital-1], cores: 1}
 traffic:
   - {kind: probes, from: [all, "!home*", "!road*"], flows: 600, every: 1s, busy: 2}
   - {kind: probes, from: ["home*", "road*"], to: "town*-4", flows: 120, every: 1s, busy: 2}

@@ -1,4 +1,4 @@
-# The mesh and traffic of health-system.yaml with only six removals, which keeps its record small. For 256 machines of 8 cores.
+# The mesh and traffic of health-system.yaml with only six removals, which keeps its record small. For 300 machines of 8 cores.
 version: 1
 name: health-system-brief
 seed: 1
@@ -20,7 +20,8 @@ sites:
 devices:
   - {on: "*-[23]", networks: [imaging]}
   - {on: "town*-4", networks: [home, road]}
-  - {on: ["town*-gateway", hospital-gateway], threads: 4}
+  - {on: ["town*-gateway", hospital-gateway], threads: 4, cores: 4}
+  - {on: [hubs, desks, "town*-[234]", hospital-1, "regional*-gateway", "regional*-1"], cores: 1}
 traffic:
   - {kind: probes, from: [all, "!home*", "!road*"], flows: 10000, every: 1s, busy: 2}
   - {kind: probes, from: ["home*", "road*"], to: "town*-4", flows: 2000, every: 1s, busy: 2}

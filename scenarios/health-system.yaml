@@ -1,4 +1,4 @@
-# A regional health system, for about 270 machines of 8 cores: 100,000 daemons, at 1,400 uneven sites and alone on the road.
+# A regional health system, for about 300 machines of 8 cores: 100,000 daemons, at 1,400 uneven sites and alone on the road.
 version: 1
 name: health-system
 seed: 1
@@ -20,7 +20,8 @@ sites:
 devices:
   - {on: "*-[23]", networks: [imaging]}
   - {on: "town*-4", networks: [home, road]}
-  - {on: ["town*-gateway", hospital-gateway], threads: 4}
+  - {on: ["town*-gateway", hospital-gateway], threads: 4, cores: 4}
+  - {on: [hubs, desks, "town*-[234]", hospital-1, "regional*-gateway", "regional*-1"], cores: 1}
 traffic:
   - {kind: probes, from: [all, "!home*", "!road*"], flows: 10000, every: 1s, busy: 2}
   - {kind: probes, from: ["home*", "road*"], to: "town*-4", flows: 2000, every: 1s, busy: 2}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -64,13 +63,9 @@ func runCommand(out *output) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return out.produce(cmd, expected, func(o lab.Options) (*record.Record, check.Report, error) {
+		return out.produce(cmd, expected, func(o lab.Options) (*record.Record, *check.Report, error) {
 			o.Machines, o.Index = addrs, index
-			r, err := lab.Run(cmd.Context(), plan, o)
-			if r == nil {
-				return nil, check.Report{}, err
-			}
-			return r, check.Check(r), err
+			return lab.Run(cmd.Context(), plan, o)
 		})
 	}
 	return cmd
@@ -113,12 +108,12 @@ func cutOffCommand(out *output) *cobra.Command {
 		Short: "Measure how soon a stolen device is cut off, beside this machine's floor",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return out.produce(cmd, []check.Promise{check.CutOff, check.MembersOnly}, func(o lab.Options) (*record.Record, check.Report, error) {
+			return out.produce(cmd, []check.Promise{check.CutOff, check.MembersOnly}, func(o lab.Options) (*record.Record, *check.Report, error) {
 				r, report, err := lab.CutOff(cmd.Context(), b, o)
 				if void := b.Removals - report.Measured(); err == nil && void > 0 {
 					err = fmt.Errorf("the run is void: in %d of %d removals the stolen packets were not getting through beforehand", void, b.Removals)
 				}
-				return r, report, err
+				return r, &report, err
 			})
 		},
 	}
@@ -131,20 +126,15 @@ func cutOffCommand(out *output) *cobra.Command {
 
 func checkCommand(out *output) *cobra.Command {
 	return &cobra.Command{
-		Use:   "check RECORD",
-		Short: "Judge the record of an earlier run again",
-		Args:  cobra.ExactArgs(1),
+		Use:   "check RECORD...",
+		Short: "Judge the record of an earlier run again, or the records of all its machines",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			file, err := os.Open(args[0])
+			r, err := record.ReadFiles(args...)
 			if err != nil {
 				return err
 			}
-			defer file.Close()
-			r, err := record.Read(file)
-			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
-			return out.produce(cmd, nil, func(lab.Options) (*record.Record, check.Report, error) { return r, check.Check(r), nil })
+			return out.produce(cmd, nil, func(lab.Options) (*record.Record, *check.Report, error) { return r, new(check.Check(r)), nil })
 		},
 	}
 }

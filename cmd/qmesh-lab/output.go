@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -38,15 +37,18 @@ func (out *output) options(cmd *cobra.Command) (o lab.Options, err error) {
 }
 
 // produce calls run, and saves and prints what it gives.
-// A run on a machine other than the first gives no record.
-func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run func(lab.Options) (*record.Record, check.Report, error)) error {
+// A run on a machine other than the first gives no report.
+func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run func(lab.Options) (*record.Record, *check.Report, error)) error {
 	o, err := out.options(cmd)
 	if err != nil {
 		return err
 	}
 	r, report, err := run(o)
 	if r != nil {
-		err = errors.Join(err, out.save(cmd, r, report))
+		err = errors.Join(err, os.MkdirAll(out.dir, 0o700), r.WriteFile(filepath.Join(out.dir, "record.jsonl.gz")))
+	}
+	if r != nil && report != nil {
+		err = errors.Join(err, out.publish(cmd, report, map[string][]byte{"timeline.svg": plot.Timeline(r, *report), "cutoff.svg": plot.CutOff(*report)}))
 		if problems := report.Problems(expected...); len(problems) > 0 {
 			err = errors.Join(err, errors.New(problems[0]))
 		}
@@ -58,21 +60,11 @@ func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run fun
 	return err
 }
 
-func (out *output) save(cmd *cobra.Command, r *record.Record, report check.Report) error {
-	var packed bytes.Buffer
-	return errors.Join(r.Write(&packed), out.publish(cmd, report, map[string][]byte{
-		"record.jsonl.gz": packed.Bytes(),
-		"timeline.svg":    plot.Timeline(r, report),
-		"cutoff.svg":      plot.CutOff(report),
-	}))
-}
-
 // publish prints a report, and saves it with those of some files that are not nil.
 func (out *output) publish(cmd *cobra.Command, report fmt.Stringer, files map[string][]byte) error {
 	encoded, err := json.MarshalIndent(report, "", "  ")
 	text := []byte(report.String())
 	files["report.txt"], files["report.json"] = text, encoded
-	err = errors.Join(err, os.MkdirAll(out.dir, 0o700))
 	for name, content := range files {
 		if content != nil {
 			err = errors.Join(err, os.WriteFile(filepath.Join(out.dir, name), content, 0o600))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -34,7 +35,7 @@ func labPlan(t *testing.T, text string) *scenario.Plan {
 // stolen makes it do so, and the record is then made to pass it off as honest.
 func TestLabCatchesADaemonThatIgnoresARemoval(t *testing.T) {
 	t.Parallel()
-	r, err := lab.Run(t.Context(), labPlan(t, `
+	r, _, err := lab.Run(t.Context(), labPlan(t, `
 sites: [{name: clinic, devices: 5}]
 steps:
   - {do: steal, on: clinic-3}
@@ -85,10 +86,12 @@ duration: 22s`
 	}
 	options := func(i int) lab.Options { return lab.Options{Dir: t.TempDir(), Machines: addrs, Index: i} }
 	var others sync.WaitGroup
+	records := make([]*record.Record, len(addrs))
 	defer others.Wait()
 	second, secondPlan, third, thirdPlan := options(1), labPlan(t, text), options(2), labPlan(t, text)
 	others.Go(func() {
-		if _, err := lab.Run(t.Context(), secondPlan, second); err != nil {
+		var err error
+		if records[1], _, err = lab.Run(t.Context(), secondPlan, second); err != nil {
 			t.Error(err)
 		}
 	})
@@ -100,20 +103,26 @@ duration: 22s`
 				time.AfterFunc(2*time.Second, lose)
 			}
 		}
-		if _, err := lab.Run(ctx, thirdPlan, third); !errors.Is(err, context.Canceled) {
+		if _, _, err := lab.Run(ctx, thirdPlan, third); !errors.Is(err, context.Canceled) {
 			t.Errorf("the machine was not lost: %v", err)
 		}
 		time.Sleep(5 * time.Second)
-		if _, err := lab.Run(t.Context(), thirdPlan, third); err != nil {
+		var err error
+		if records[2], _, err = lab.Run(t.Context(), thirdPlan, third); err != nil {
 			t.Error(err)
 		}
 	})
-	r, err := lab.Run(t.Context(), labPlan(t, text), options(0))
+	r, report, err := lab.Run(t.Context(), labPlan(t, text), options(0))
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := check.Check(r)
 	t.Log(report)
+	others.Wait()
+	records[0] = r
+	whole := record.Merge(r.Header, records)
+	if want := check.Check(whole).Verdicts; !reflect.DeepEqual(report.Verdicts, want) {
+		t.Errorf("the machines found %+v, and the whole record gives %+v", report.Verdicts, want)
+	}
 	for _, problem := range report.Problems(check.OneChain, check.NeverLost, check.CutOff, check.MembersOnly, check.Resume, check.Tunnels) {
 		t.Error(problem)
 	}
@@ -129,7 +138,7 @@ duration: 22s`
 
 func TestLabsIPv6OnlyDevicesReachHubsThatHaveBothFamilies(t *testing.T) {
 	t.Parallel()
-	r, err := lab.Run(t.Context(), labPlan(t, `
+	_, report, err := lab.Run(t.Context(), labPlan(t, `
 sites:
   - {name: office, count: 2, devices: 1, uplink: {family: dual}}
   - {name: van, devices: 3, no_gateway: true, uplink: {family: ipv6, nat: easy}}
@@ -137,7 +146,7 @@ steps: [{at: 1s, do: remove, on: van-3}]`), lab.Options{Dir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if problems := check.Check(r).Problems(check.CutOff); len(problems) > 0 {
+	if problems := report.Problems(check.CutOff); len(problems) > 0 {
 		t.Error(problems)
 	}
 }

@@ -3,8 +3,10 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 
 	"qmesh/internal/base/batch"
+	"qmesh/internal/network/packet"
 	"qmesh/internal/network/udp"
 )
 
@@ -40,4 +42,31 @@ func (d *datagram) absorb(next datagram) bool {
 		d.data = d.data[:len(d.data)+len(next.data)]
 	}
 	return open && fits
+}
+
+// A Batcher is a Receiver that lets another package's Socket read tunnels' packets as the system's does, with no queue between.
+type Batcher interface {
+	NewTunnelBatch() TunnelBatch
+}
+
+// A TunnelBatch belongs to one worker of batch.Serve.
+type TunnelBatch struct {
+	receiver receiver
+	worker   *worker
+}
+
+// NewTunnelBatch implements Batcher.
+func (r receiver) NewTunnelBatch() TunnelBatch { return TunnelBatch{r, new(worker)} }
+
+// Add is Receive, but keeps data until the work that Hand returns is done.
+func (b TunnelBatch) Add(data []byte, segment int, from netip.AddrPort) {
+	b.receiver.receiveAs(b.worker, packet.Run{Data: data, Segment: segment, From: packet.Remote{Addr: from}})
+}
+
+// Hand does what a batch.Read does with the packets so far.
+func (b TunnelBatch) Hand() (rest func()) { return b.worker.hand() }
+
+// ForTunnels reports whether only tunnels' packets come to one of the Conns.
+func (s *Sorter) ForTunnels(conn int) bool {
+	return len(s.Conns) > 1 && conn%queues == int(packet.DataLane)
 }

@@ -154,13 +154,14 @@ func (l *Lab) outside(n *node, s record.Sample) bool {
 	return s.Removed || n.Joining && s.Position == 0 || slices.Contains(l.removing, n.Name)
 }
 
-// Record returns what this machine has recorded so far.
-func (l *Lab) Record() (*record.Record, error) {
+// emptyRecord has only the header.
+func (l *Lab) emptyRecord() *record.Record {
 	r := &record.Record{Header: record.Header{
 		Version: record.Version, Scenario: l.Plan.Name, Seed: l.Plan.Seed, Lease: l.Plan.Lease,
 		Admins: l.Plan.AdminNames[:l.Plan.Admins], Quorum: l.Plan.Quorum, StatedQuorum: l.org.Head.Roster.Authority().WantK,
 		Format:   l.org.Head.Roster.Format(),
 		Position: l.org.position, Machines: max(len(l.options.Machines), 1), Limits: record.Limits(l.Plan.Limits),
+		Partial: len(l.options.Machines) > 1, Machine: l.options.Index,
 	}}
 	for _, d := range l.Plan.Devices {
 		site, key := l.Plan.Sites[d.Site], l.DeviceKey(d.Name).Public()
@@ -170,6 +171,12 @@ func (l *Lab) Record() (*record.Record, error) {
 			Delay: site.Uplink.Delay, Open: site.Uplink.Open() && !site.NoGateway,
 		})
 	}
+	return r
+}
+
+// Record returns what this machine has recorded so far.
+func (l *Lab) Record() (*record.Record, error) {
+	r := l.emptyRecord()
 	var mu sync.Mutex
 	err := each(l.nodes, func(n *node) error {
 		events, err := l.Events(n.Name)

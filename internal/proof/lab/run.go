@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,32 +10,36 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/machines"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
 
-// How long a machine waits for the others: to get ready, and at the end.
-const (
-	readyPatience  = 15 * time.Minute
-	recordPatience = 2 * time.Minute
-)
+// readyPatience is how long a machine waits for the others to get ready, and filePatience for a file that they have offered.
+const readyPatience, filePatience = 15 * time.Minute, 2 * time.Minute
 
-// Run plays a whole scenario and returns its record. With several machines, it
-// is called on each: machine 0 returns the record of all, and the others nil.
+// Run plays a whole scenario, and returns its record and its report. With several machines, it is
+// called on each and returns that machine's record. Only machine 0 then has a report, which covers all.
 // Called again with the same directories after its machine has lost power, it
 // starts its daemons from their disks and rejoins the run.
-func Run(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, err error) {
+func Run(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, report *check.Report, err error) {
 	if len(o.Machines) > 1 {
 		return runShared(ctx, plan, o)
 	}
+	if r, err = runAlone(ctx, plan, o); r != nil {
+		report = new(check.Check(r))
+	}
+	return r, report, err
+}
+
+func runAlone(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, err error) {
 	l, err := Start(ctx, plan, o)
 	if err != nil {
 		return nil, err
@@ -63,28 +66,28 @@ type mark struct {
 
 func (l *Lab) markFile() string { return filepath.Join(l.options.State, "run.json") }
 
-func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, err error) {
+func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, report *check.Report, err error) {
 	described, err := json.Marshal(struct {
 		Scenario scenario.Scenario
 		Devices  []scenario.Device
 		Machines string
 	}{plan.Scenario, plan.Devices, fmt.Sprint(o.Machines)})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	l, err := open(plan, o)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
 	past, err := record.ReadJournal(l.path(journalFile))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s := shared{Lab: l}
 	s.group, err = machines.Join(machines.Config{Machines: o.Machines, Index: o.Index, Run: wire.Digest("lab-run/1", described), Note: l.write})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, s.group.Close()) }()
 
@@ -101,10 +104,14 @@ func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 	if err == nil {
 		err = l.play(ctx, m.Zero, steps)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r, err = l.End(ctx)
 	}
-	return s.finish(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	report, err = Judge(ctx, s.group, r, l.options.Progress)
+	return r, report, err
 }
 
 func isEnd(e record.Event) bool { return e.Kind == record.Ended }
@@ -148,7 +155,7 @@ func (s shared) shareRequests(ctx context.Context) error {
 		if !slices.ContainsFunc(s.Plan.Devices, func(d scenario.Device) bool { return d.Joining && s.machine[d.Index] == machine }) {
 			continue
 		}
-		data, err := s.group.Fetch(ctx, machine, machines.Requests, recordPatience)
+		data, err := s.group.Fetch(ctx, machine, machines.Requests, filePatience)
 		if err != nil {
 			return err
 		}
@@ -205,38 +212,4 @@ func (l *Lab) replay(ctx context.Context, step scenario.Step, missed bool) {
 	if here := len(l.local(step.On)) > 0; missed && (here && !step.Signs() || l.options.Index == 0 && step.Signs()) {
 		l.notRun(step, fmt.Errorf("machine %d was down at %v", l.options.Index, step.At))
 	}
-}
-
-// finish hands this machine's record to machine 0 or, there, gathers them all.
-func (s shared) finish(ctx context.Context) (*record.Record, error) {
-	own, err := s.End(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if s.options.Index != 0 {
-		var packed bytes.Buffer
-		if err := own.Write(&packed); err != nil {
-			return nil, err
-		}
-		s.group.Offer(machines.Record, packed.Bytes())
-		s.group.Enter(machines.Ended)
-		return nil, s.group.Await(ctx, machines.Done, 2*recordPatience, 0)
-	}
-	parts := make([]*record.Record, len(s.options.Machines))
-	parts[0] = own
-	var fetching sync.WaitGroup
-	for machine := 1; machine < len(parts); machine++ {
-		fetching.Go(func() {
-			data, err := s.group.Fetch(ctx, machine, machines.Record, recordPatience)
-			if err == nil {
-				parts[machine], err = record.Read(bytes.NewReader(data))
-			}
-			if err != nil {
-				s.options.Progress("%v", err)
-			}
-		})
-	}
-	fetching.Wait()
-	s.group.Enter(machines.Done)
-	return record.Merge(parts), wait.For(ctx, 2*time.Second) // for the others to hear that
 }

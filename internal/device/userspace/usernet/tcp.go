@@ -68,6 +68,17 @@ func (c conn) Evicted() context.Context { return c.evicted }
 // RemoteAddr outlasts a reset, which gonet's does not.
 func (c conn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.id.remote) }
 
+// Acknowledged returns a number that changes whenever the peer takes more of what was written.
+func (c conn) Acknowledged() uint32 {
+	r := &c.layer.link.stack.repeater
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f := r.flows[c.id]; f != nil {
+		return uint32(f.acked)
+	}
+	return 0
+}
+
 func (c conn) Close() error {
 	c.layer.open.remove(c.endpoint)
 	c.buffers.close()

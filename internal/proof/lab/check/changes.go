@@ -140,10 +140,7 @@ func (c *change) is(word string) bool {
 
 // matchLog finds each change in the final log, and makes one of whatever happened that no command asked for.
 func (w *world) matchLog() {
-	loose := forever // from when a key can have signed outside the record
-	for _, at := range w.loose {
-		loose = min(loose, at)
-	}
+	loose := w.firstLoose()
 	for _, e := range w.events[record.Barred] {
 		if d := w.byName[e.Peer]; d != nil && e.At > loose {
 			w.changeOf(d, true, e.At.Add(-w.Skew))
@@ -171,6 +168,11 @@ func (w *world) matchLog() {
 			}
 		}
 	}
+}
+
+// firstLoose returns from when any key can have signed outside the record.
+func (w *world) firstLoose() record.Time {
+	return slices.Min(slices.AppendSeq([]record.Time{forever}, maps.Values(w.loose)))
 }
 
 // cancel marks a change as undone, if an admin has rejected it. No command proposes a cancellation.

@@ -36,7 +36,8 @@ type judge struct {
 	promise Promise
 	// cases says what it counts.
 	cases string
-	rule  func(*world, *Verdict)
+	// rule judges the world's own devices.
+	rule func(*world, *Verdict)
 }
 
 var judges = []judge{
@@ -53,7 +54,7 @@ var judges = []judge{
 	{Tunnels, "flows and transfers had no outage without a fault to explain it", tunnels},
 	{Integrity, "transfers arrived with the right hash", integrity},
 	{Stable, "daemons ran without a crash, and every step worked", stable},
-	{Limits, "cut-offs, flows and uplinks kept to the scenario's limits", limits},
+	{Limits, "cut-offs, flows and uplinks kept to the scenario's limits", func(*world, *Verdict) {}}, // report judges them, by the figures of all
 }
 
 // Known reports whether there is such a promise.
@@ -108,16 +109,51 @@ type Report struct {
 
 // Check judges a record, whose events are in order of time.
 func Check(r *record.Record) Report {
-	w := newWorld(r)
-	report := Report{Scenario: r.Scenario, Seed: r.Seed, Devices: len(r.Devices), Machines: r.Machines, Notes: w.notes, Figures: w.figures()}
+	w := newWorld(r, true, func(string) bool { return true })
+	return w.report(w.findings())
+}
+
+// Findings are the verdicts and figures for some of the devices.
+type Findings struct {
+	Verdicts []Verdict
+	Figures  Figures
+	// Missing lists the machines whose events were not at hand.
+	Missing []int
+}
+
+func (w *world) findings() *Findings {
+	f := &Findings{Figures: w.figures(), Missing: w.Missing}
 	for _, j := range judges {
 		v := Verdict{Promise: j.promise, Of: j.cases, Outcome: Pass}
-		if j.rule(w, &v); v.Breaches > 0 {
+		j.rule(w, &v)
+		f.Verdicts = append(f.Verdicts, v)
+	}
+	return f
+}
+
+// report completes the findings for all the devices.
+func (w *world) report(f *Findings) Report {
+	w.Missing = f.Missing
+	report := Report{Scenario: w.Scenario, Seed: w.Seed, Devices: len(w.Devices), Machines: w.Machines, Notes: w.notes(), Verdicts: f.Verdicts, Figures: f.Figures}
+	for i := range report.Removals {
+		report.Removals[i].finish()
+	}
+	for i := range report.Verdicts {
+		v := &report.Verdicts[i]
+		switch v.Promise {
+		case Limits:
+			w.judgeLimits(&report.Figures, v)
+		case Stable:
+			for _, machine := range w.Missing {
+				v.breach("machine %d gave no record", machine)
+			}
+		default:
+		}
+		if v.Breaches > 0 {
 			v.Outcome = Fail
 		} else if v.Cases == 0 {
 			v.Outcome = Untested
 		}
-		report.Verdicts = append(report.Verdicts, v)
 	}
 	for _, e := range w.events[record.NotRun] {
 		report.NotRun = append(report.NotRun, e.Text)

@@ -56,7 +56,7 @@ func (w *world) cutOffDelays() (delays []delay) {
 				}
 			}
 		}
-		for _, d := range w.devices {
+		for _, d := range w.own {
 			if p := w.longestWait(d, c.device, claims); p.length() > 0 && d != c.device {
 				busy := traffic[d.Name].touch(period{p.from.Add(-beforehand), p.from})
 				wait := delay{period: p, at: d, other: c.device, busy: busy}
@@ -83,7 +83,7 @@ func (w *world) longestWait(d, key *device, claims []claim) (longest period) {
 		if done.Sub(claim.from) <= longest.length() {
 			continue
 		}
-		for _, gap := range w.obstacles(d, claim.sources).gaps(period{claim.from, done}) {
+		for _, gap := range slices.Concat(w.obstacles(d, claim.sources), w.enrolling(d, key)).gaps(period{claim.from, done}) {
 			if gap.length() > longest.length() {
 				longest = gap
 			}
@@ -95,11 +95,9 @@ func (w *world) longestWait(d, key *device, claims []claim) (longest period) {
 // carrying returns when each device sent or took traffic through a tunnel.
 func (w *world) carrying() map[string]periods {
 	traffic := map[string]periods{}
-	for _, s := range w.streams {
-		for _, e := range s.heard {
-			p := period{firstHeard(e), e.At + 1}
-			traffic[s.from.Name], traffic[s.to.Name] = append(traffic[s.from.Name], p), append(traffic[s.to.Name], p)
-		}
+	for _, e := range w.events[record.Heard] {
+		p := period{firstHeard(e), e.At + 1}
+		traffic[e.Device], traffic[e.Peer] = append(traffic[e.Device], p), append(traffic[e.Peer], p)
 	}
 	for _, e := range w.events[record.Transferred] {
 		if p := (period{e.Transfer.Began, e.At}); e.Transfer.Error == "" {

@@ -27,7 +27,7 @@ func (w *world) forbid(v *Verdict, why string, when func(from, to *device, s ser
 			}
 		}
 	}
-	for _, e := range w.events[record.Transferred] {
+	for _, e := range w.judged(record.Transferred) {
 		from, to := w.byName[e.Device], w.byName[e.Peer]
 		if from == nil || to == nil {
 			continue
@@ -180,7 +180,7 @@ func cutOff(w *world, v *Verdict) {
 			continue
 		}
 		claims := w.claims(c)
-		for _, d := range w.devices {
+		for _, d := range w.own {
 			if len(claims) > 0 && d != c.device {
 				w.judgeCutOff(d, c.device, claims, v)
 			}
@@ -192,16 +192,20 @@ func cutOff(w *world, v *Verdict) {
 func (w *world) barredByAll(v *Verdict) {
 	survivors := w.survivors()
 	for _, c := range w.changes {
-		lists := func(d *device) bool { return slices.Contains(d.final.Present, c.device.Name) }
-		if !c.removal || !slices.ContainsFunc(survivors, func(d *device) bool { return len(d.barred[c.device.Name]) > 0 && !lists(d) }) {
+		if !c.removal || !slices.ContainsFunc(survivors, c.doneAt) {
 			continue
 		}
-		for _, d := range survivors {
-			if lists(d) && len(d.barred[c.device.Name]) == 0 {
+		for _, d := range ownOf(survivors) {
+			if slices.Contains(d.final.Present, c.device.Name) && len(d.barred[c.device.Name]) == 0 {
 				v.breach("%s still lists %s at the end, which others have barred", d.Name, c.device.Name)
 			}
 		}
 	}
+}
+
+// doneAt reports whether a survivor has barred a removed device, and no longer lists it.
+func (c *change) doneAt(d *device) bool {
+	return len(d.barred[c.device.Name]) > 0 && !slices.Contains(d.final.Present, c.device.Name)
 }
 
 // A claim is a reason why devices should bar a key: from some time on, some sources held a quorum's signatures.
@@ -219,15 +223,22 @@ func (w *world) claims(c *change) []claim {
 		}
 		claims = append(claims, signed)
 	}
-	// Some holder in each group stands for the rest, as the first may soon be gone.
-	holders := map[int]int{}
-	for _, e := range w.events[record.Saved] {
-		if d := w.byName[e.Device]; e.Peer == c.device.Name && d != nil && d != c.device && holders[d.group] < 3 {
-			holders[d.group]++
-			claims = append(claims, claim{e.At, []*device{d}})
-		}
+	for _, e := range w.firstHolders(c.device) {
+		claims = append(claims, claim{e.At, []*device{w.byName[e.Device]}})
 	}
 	return claims
+}
+
+// firstHolders returns where the order against a key was first saved. A few holders in each group stand for the rest, as the first may soon be gone.
+func (w *world) firstHolders(key *device) (saved []*record.Event) {
+	holders := map[int]int{}
+	for _, e := range w.events[record.Saved] {
+		if d := w.byName[e.Device]; e.Peer == key.Name && d != nil && d != key && holders[d.group] < 3 {
+			holders[d.group]++
+			saved = append(saved, e)
+		}
+	}
+	return saved
 }
 
 func (w *world) judgeCutOff(d, key *device, claims []claim, v *Verdict) {
@@ -242,12 +253,37 @@ func (w *world) judgeCutOff(d, key *device, claims []claim, v *Verdict) {
 		if done.Sub(claim.from) <= spreadLimit {
 			continue
 		}
-		obstacles := w.obstacles(d, claim.sources)
+		obstacles := slices.Concat(w.obstacles(d, claim.sources), w.enrolling(d, key))
 		if gap, ok := obstacles.firstGap(period{claim.from, done}, spreadLimit+w.Skew); ok {
 			v.breach("%s was connected from %s to %s, and had not cut off %s", d.Name, w.when(gap.from), w.when(gap.to), key.Name)
 			return
 		}
 	}
+}
+
+// enrolling returns when a new device had yet to accept its own admission, and so had no tunnel to cut.
+// That is no excuse if a packet or a connection of the key's got through to it meanwhile.
+func (w *world) enrolling(d, key *device) periods {
+	if !d.Joining {
+		return nil
+	}
+	c := w.change(d, false)
+	if c == nil || c.entry == nil {
+		return nil
+	}
+	joined := d.first(record.Accepted, 0, func(e *record.Event) bool { return e.Position >= c.entry.Position })
+	if joined == nil || w.reachedBefore(d, key, joined.At) {
+		return nil
+	}
+	return periods{{0, joined.At}}
+}
+
+func (w *world) reachedBefore(d, from *device, t record.Time) bool {
+	probed := func(e *record.Event) bool { return e.Device == d.Name && e.Peer == from.Name && firstHeard(e) < t }
+	connected := func(e *record.Event) bool {
+		return e.Device == from.Name && e.Peer == d.Name && e.Transfer.Error == "" && e.At < t
+	}
+	return slices.ContainsFunc(w.events[record.Heard], probed) || slices.ContainsFunc(w.events[record.Transferred], connected)
 }
 
 // lastHeard returns when d last accepted a probe from key, of those in runs that began before t.

@@ -39,6 +39,8 @@ type Figures struct {
 	// Faults holds what followed each, and Overall the worst of the whole run.
 	Faults  []Aftermath `json:"faults,omitzero"`
 	Overall Slowest     `json:"overall,omitzero"`
+	// CutOffOf holds the worst delay for each removed device.
+	CutOffOf map[string]Worst `json:"-"`
 	// Floor is filled in by a benchmark that measures it.
 	Floor []time.Duration `json:"floor,omitzero"`
 	// DeviceLaps and GatewayLaps are the benchmark's too.
@@ -73,6 +75,9 @@ type Removal struct {
 	Stolen bool `json:"stolen"`
 	// Void is true unless they reached all, or over a lossy network at least half.
 	Void bool `json:"void,omitzero"`
+	// Rough is true if the network to some victim that they had not reached is lossy, and Sites holds the time of each site's first device.
+	Rough bool                     `json:"-"`
+	Sites map[string]time.Duration `json:"-"`
 }
 
 // A CatchUp runs from the start of a daemon that is behind until it has the history's last entry.
@@ -103,16 +108,16 @@ func (w *world) figures() Figures {
 			w.join(c, &f)
 		}
 	}
-	for _, d := range w.devices {
+	for _, d := range w.own {
 		f.CatchUps = append(f.CatchUps, w.catchUp(d)...)
 	}
-	for _, e := range w.events[record.Ran] {
+	for _, e := range w.judged(record.Ran) {
 		if c := e.Command; c.Exit == 0 {
 			f.Commands[c.Args[0]] = append(f.Commands[c.Args[0]], e.At.Sub(c.Began))
 		}
 	}
 	f.Recoveries = w.recoveries()
-	f.Faults, f.Overall = w.aftermaths(), w.slowest(always)
+	f.Faults, f.Overall, f.CutOffOf = w.aftermaths(), w.slowest(always), w.cutOffOf()
 	w.countProbes(&f)
 	for _, e := range w.dueTransfers() {
 		if t := e.Transfer; t.Error == "" {
@@ -154,11 +159,10 @@ func (w *world) removal(c *change) []Removal {
 		return nil
 	}
 	thief, origin, start := c.device, w.byName[command.Device], w.handed(command)
-	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start)}
-	var rough bool
+	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start), Sites: map[string]time.Duration{}}
 	var all []Straggler
-	light, firstAt := w.light(origin), map[string]time.Duration{}
-	for _, d := range w.devices {
+	light := w.light(origin)
+	for _, d := range w.own {
 		connected := w.connected(d, origin, start)
 		if d == thief || connected.length() == 0 {
 			continue
@@ -170,7 +174,8 @@ func (w *world) removal(c *change) []Removal {
 			r.Unfinished++
 		}
 		took := min(done, connected.to).Sub(start)
-		r.Light, firstAt[d.Site] = max(r.Light, light[d.Site]), min(took, cmp.Or(firstAt[d.Site], took))
+		r.Light = max(r.Light, light[d.Site])
+		r.reach(d.Site, took)
 		all = append(all, Straggler{Device: d.Name, Time: took})
 		if r.Each = append(r.Each, took); took >= r.Time {
 			r.Time, r.Last = took, d.Name
@@ -181,16 +186,24 @@ func (w *world) removal(c *change) []Removal {
 			r.Victims++
 		} else if d.shares(thief) && !w.troubled(d, thief, recent) {
 			r.Victims++
-			rough = rough || lossy(d, thief, start)
+			r.Rough = r.Rough || lossy(d, thief, start)
 		}
 	}
-	for _, took := range firstAt {
+	r.Stragglers = w.stragglers(all, thief, origin, start)
+	return []Removal{r}
+}
+
+func (r *Removal) reach(site string, took time.Duration) {
+	r.Sites[site] = min(took, cmp.Or(r.Sites[site], took))
+}
+
+// finish works out what depends on all the devices.
+func (r *Removal) finish() {
+	for _, took := range r.Sites {
 		r.Crossed = max(r.Crossed, took)
 	}
 	slices.Sort(r.Each)
-	r.Stragglers = w.stragglers(all, thief, origin, start)
-	r.Void = r.Reached == 0 || r.Reached < r.Victims && (!rough || 2*r.Reached < r.Victims)
-	return []Removal{r}
+	r.Void = r.Reached == 0 || r.Reached < r.Victims && (!r.Rough || 2*r.Reached < r.Victims)
 }
 
 // troubled reports whether a fault or a rule may have kept the thief's packets from d.
@@ -211,7 +224,7 @@ func (w *world) add(c *change) []time.Duration {
 	}
 	start := w.handed(command)
 	var slowest time.Duration
-	for _, d := range w.devices {
+	for _, d := range w.own {
 		connected := w.connected(d, w.byName[command.Device], start)
 		if e := d.first(record.Accepted, 0, func(e *record.Event) bool { return e.Position >= entry.Position }); e != nil {
 			connected.to = min(connected.to, e.At)
@@ -223,7 +236,7 @@ func (w *world) add(c *change) []time.Duration {
 
 func (w *world) join(c *change, f *Figures) {
 	command := w.deciding(c, w.admittedAt(c.device))
-	if command == nil {
+	if command == nil || !c.device.own {
 		return
 	}
 	start := w.handed(command)

@@ -19,14 +19,14 @@ func freeze(w *world, v *Verdict) {
 	for _, e := range slices.Concat(w.events[record.KeyLent], w.events[record.VotesLent]) {
 		guilty, first = append(guilty, e.Text), min(first, e.At)
 	}
-	for _, e := range w.events[record.Frozen] {
+	for _, e := range w.judged(record.Frozen) {
 		if e.At.Add(w.Skew) < first {
 			v.breach("%s froze at %s, when nobody had signed twice", e.Device, w.when(e.At))
 		} else if admin := blamed(e); admin != "" && !slices.Contains(guilty, admin) {
 			v.breach("%s froze at %s over %s, who never signed twice", e.Device, w.when(e.At), admin)
 		}
 	}
-	for _, e := range w.events[record.Sampled] {
+	for _, e := range w.judged(record.Sampled) {
 		for _, admin := range e.Sample.Convicted {
 			if !slices.Contains(guilty, admin) {
 				v.breach("%s blames %s, who never signed twice", e.Device, admin)
@@ -42,7 +42,7 @@ func blamed(frozen *record.Event) string {
 }
 
 func (w *world) frozeAll(signed *record.Event, v *Verdict) {
-	for _, d := range w.devices {
+	for _, d := range w.own {
 		if d.first(record.Frozen, signed.At.Add(-w.Skew), nil) != nil {
 			v.Cases++
 			continue

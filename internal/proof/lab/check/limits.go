@@ -99,6 +99,16 @@ func (w *world) slowest(during period) Slowest {
 	return s
 }
 
+func (w *world) cutOffOf() map[string]Worst {
+	worst := map[string]Worst{}
+	for _, d := range w.delays.cutOffs {
+		if d.time() >= worst[d.other.Name].Time {
+			worst[d.other.Name] = w.asWorst(d)
+		}
+	}
+	return worst
+}
+
 // A Peak is the most memory that any daemon had held by a sample that limits it.
 type Peak struct {
 	Label  string `json:"label"`
@@ -123,8 +133,8 @@ func (w *world) peaks() (peaks []Peak) {
 	return peaks
 }
 
-// limits: the figures keep to what the scenario allows, and a limit on the whole run had something to time.
-func limits(w *world, v *Verdict) {
+// judgeLimits: the figures keep to what the scenario allows, and a limit on the whole run had something to time.
+func (w *world) judgeLimits(f *Figures, v *Verdict) {
 	hold := func(when string, limits record.Limits, s Slowest, needed bool) {
 		for _, row := range []struct {
 			name, what string
@@ -146,20 +156,14 @@ func limits(w *world, v *Verdict) {
 			}
 		}
 	}
-	hold("", w.Limits, w.slowest(always), true)
-	for _, a := range w.aftermaths() {
+	hold("", w.Limits, f.Overall, true)
+	for _, a := range f.Faults {
 		hold(fmt.Sprintf("after %s at %.3fs, ", a.Verb, a.At.Seconds()), a.limits, a.Slowest, false)
 	}
 	for _, e := range w.events[record.Deadline] {
-		var s Slowest
-		for _, d := range w.delays.cutOffs {
-			if d.other.Name == e.Text && d.time() >= s.CutOff.Time {
-				s.CutOff = w.asWorst(d)
-			}
-		}
-		hold("", record.Limits{CutOff: e.Span.Lasted}, s, true)
+		hold("", record.Limits{CutOff: e.Span.Lasted}, Slowest{CutOff: f.CutOffOf[e.Text]}, true)
 	}
-	for _, p := range w.peaks() {
+	for _, p := range f.Peaks {
 		switch {
 		case p.Bytes == 0:
 			v.breach("sample %q has a limit on memory, and no reading of it", p.Label)
@@ -170,7 +174,7 @@ func limits(w *world, v *Verdict) {
 		}
 	}
 	for _, e := range w.events[record.Budgeted] {
-		windows := w.windows()
+		windows := f.Windows
 		switch i := slices.IndexFunc(windows, func(x Window) bool { return x.Label == e.Text }); {
 		case i < 0:
 			v.breach("sample %q has a limit, and no later sample of a non-voucher to compare with", e.Text)

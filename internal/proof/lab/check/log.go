@@ -32,8 +32,11 @@ func head(e *record.Event) (position uint64, hash string, ok bool) {
 // oneChain: no two devices accept different entries at one position, or derive
 // different members from one entry, and a running device never goes back.
 func oneChain(w *world, v *Verdict) {
-	chain, members := map[uint64]*record.Event{}, map[string]*device{}
+	chain, members := w.firstHeads(), map[string]*device{}
 	for _, d := range w.devices {
+		if w.compareMembers(d, members, v); !d.own {
+			continue
+		}
 		var reached uint64
 		for _, e := range d.events {
 			position, hash, ok := head(e)
@@ -45,9 +48,6 @@ func oneChain(w *world, v *Verdict) {
 			}
 			if e.Kind == record.Accepted {
 				v.Cases++
-			}
-			if chain[position] == nil {
-				chain[position] = e
 			}
 			if _, other, _ := head(chain[position]); other != hash {
 				v.breach("at position %d, %s accepted %.12s and %s accepted %.12s", position, chain[position].Device, other, d.Name, hash)
@@ -61,8 +61,20 @@ func oneChain(w *world, v *Verdict) {
 				v.breach("%s ended at position %d, below one that it had accepted", d.Name, position)
 			}
 		}
-		w.compareMembers(d, members, v)
 	}
+}
+
+// firstHeads returns, for each position, the event of the first honest device that shows it.
+func (w *world) firstHeads() map[uint64]*record.Event {
+	heads := map[uint64]*record.Event{}
+	for _, d := range w.devices {
+		for _, e := range d.events {
+			if position, _, ok := head(e); ok && d.honest(e.At) && heads[position] == nil {
+				heads[position] = e
+			}
+		}
+	}
+	return heads
 }
 
 // acceptedBefore returns the highest position that d had announced by t, on the disk that it had then.
@@ -88,7 +100,7 @@ func (w *world) compareMembers(d *device, seen map[string]*device, v *Verdict) {
 	}
 	if other := seen[key]; other == nil {
 		seen[key] = d
-	} else if other.final.Members != d.final.Members {
+	} else if d.own && other.final.Members != d.final.Members {
 		v.breach("%s and %s both end at position %d, and list different members", other.Name, d.Name, d.final.Position)
 	}
 }
@@ -120,7 +132,7 @@ func neverLost(w *world, v *Verdict) {
 		saved = max(saved, d.final.Position, d.final.Saved)
 		maps.Copy(waiting, d.final.Waiting)
 	}
-	calm := w.calm()
+	calm, survivors := w.calm(), ownOf(survivors)
 	for _, d := range survivors {
 		if calm && d.final.Position < saved {
 			v.breach("%s ended at position %d, though position %d was saved and nothing had happened for %v", d.Name, d.final.Position, saved, agreeLimit)
@@ -129,7 +141,9 @@ func neverLost(w *world, v *Verdict) {
 	complete := w.listedTo(w.highestAccepted())
 	for _, c := range w.changes {
 		if c.entry != nil {
-			v.Cases++
+			if w.lead {
+				v.Cases++
+			}
 			w.tookEffect(c, survivors, v)
 		} else if holder := w.saver(c, survivors, waiting); holder != nil && complete && !c.among(waiting) {
 			v.breach("%v, with id %s, was saved at %s and is neither in the log nor waiting", c, c.ids[0], holder.Name)
@@ -188,7 +202,7 @@ func (w *world) tookEffect(c *change, survivors []*device, v *Verdict) {
 
 // refusals: each bad input is turned away with a reason, and changes nothing.
 func refusals(w *world, v *Verdict) {
-	for _, e := range w.events[record.Offered] {
+	for _, e := range w.judged(record.Offered) {
 		if v.Cases++; e.Offer.Changed || e.Offer.Refusal == "" {
 			v.breach("%s was offered %s at %s: refusal %q, changed %t", e.Device, e.Offer.What, w.when(e.At), e.Offer.Refusal, e.Offer.Changed)
 		}
@@ -230,14 +244,11 @@ func (w *world) entry(hash string) *record.Event {
 
 // stable: no daemon ends by itself, and every step of the scenario works.
 func stable(w *world, v *Verdict) {
-	v.Cases = uint64(len(w.events[record.Started]))
-	for _, e := range w.events[record.Crashed] {
+	v.Cases = uint64(len(w.judged(record.Started)))
+	for _, e := range w.judged(record.Crashed) {
 		v.breach("%s ended by itself at %s: %s", e.Device, w.when(e.At), e.Text)
 	}
-	for _, machine := range w.Missing {
-		v.breach("machine %d gave no record", machine)
-	}
-	for _, e := range w.events[record.Failed] {
+	for _, e := range w.judged(record.Failed) {
 		v.breach("at %s: %s", w.when(e.At), e.Text)
 	}
 }

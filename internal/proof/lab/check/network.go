@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math/big"
 	"slices"
 
 	"qmesh/internal/proof/lab/record"
@@ -29,10 +30,10 @@ type cut struct {
 	on, to map[string]bool
 }
 
-func set(names []string) map[string]bool {
-	s := map[string]bool{}
-	for _, name := range names {
-		s[name] = true
+func set[T comparable](items []T) map[T]bool {
+	s := map[T]bool{}
+	for _, item := range items {
+		s[item] = true
 	}
 	return s
 }
@@ -64,7 +65,6 @@ func (w *world) apart(a, b *device) periods {
 }
 
 func (w *world) mapNetwork() {
-	w.formGroups()
 	w.severed, w.stranded = make([][]periods, len(w.groups)), make([][]periods, len(w.groups))
 	for a, from := range w.groups {
 		w.severed[a], w.stranded[a] = make([]periods, len(w.groups)), make([]periods, len(w.groups))
@@ -76,7 +76,6 @@ func (w *world) mapNetwork() {
 			}
 		}
 	}
-	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !slices.ContainsFunc(w.regimes, eitherVouches(d, d)) })
 	w.cutOff, w.doubtful = make([]periods, len(w.groups)), make([]periods, len(w.groups))
 	for _, t := range w.turningPoints() {
 		w.countVouchers(t)
@@ -145,7 +144,7 @@ func (w *world) countVouchers(t record.Time) {
 	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(relays, func(n []int) bool { return n[via] == 0 }) })
 	for a := range w.groups {
 		for b := range w.groups {
-			w.stranded[a][b].set(t, !relayed[a][b])
+			w.stranded[a][b].set(t, !relayed(a, b))
 		}
 		cutOff, doubtful := true, false
 		for i, r := range live {
@@ -154,7 +153,7 @@ func (w *world) countVouchers(t record.Time) {
 				if talk(a, b) {
 					near += sound[i][b]
 				}
-				if routed[a][b] && routed[b][a] {
+				if routed(a, b) && routed(b, a) {
 					far += running[i][b]
 				}
 			}
@@ -179,19 +178,21 @@ func (w *world) headcount(vouchers []*device, t record.Time) (running, sound []i
 }
 
 // reach says which groups are linked, directly or by way of those that pass things on.
-func (w *world) reach(linked func(a, b int) bool, passesOn func(int) bool) [][]bool {
-	reach := make([][]bool, len(w.groups))
-	for a := range reach {
-		for b := range reach {
-			reach[a] = append(reach[a], linked(a, b))
-		}
-	}
-	for via := range reach {
-		for _, row := range reach {
-			for b := 0; row[via] && passesOn(via) && b < len(row); b++ {
-				row[b] = row[b] || reach[via][b]
+func (w *world) reach(linked func(a, b int) bool, passesOn func(int) bool) func(a, b int) bool {
+	rows := make([]big.Int, len(w.groups)) // of bits, since each machine is a group
+	for a := range rows {
+		for b := range slices.Backward(rows) {
+			if linked(a, b) {
+				rows[a].SetBit(&rows[a], b, 1)
 			}
 		}
 	}
-	return reach
+	for via := range rows {
+		for a := 0; a < len(rows) && passesOn(via); a++ {
+			if rows[a].Bit(via) == 1 {
+				rows[a].Or(&rows[a], &rows[via])
+			}
+		}
+	}
+	return func(a, b int) bool { return rows[a].Bit(b) == 1 }
 }

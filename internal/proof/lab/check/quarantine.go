@@ -45,7 +45,7 @@ func (w *world) suspected(d *device) (all periods) {
 // quarantine: a device is suspended only as the quorum has allowed, nothing passes to or
 // from it meanwhile, and once all is calm the devices agree with what the admins last said.
 func quarantine(w *world, v *Verdict) {
-	for _, e := range w.events[record.Quarantined] {
+	for _, e := range w.judged(record.Quarantined) {
 		if v.Cases++; w.byName[e.Peer] != nil && !w.accusedEnough(w.byName[e.Peer], e.At.Add(w.Skew)) {
 			v.breach("%s suspended %s at %s, which the quorum had not allowed for the signatures given", e.Device, e.Peer, w.when(e.At))
 		}
@@ -113,7 +113,7 @@ func (w *world) judgeSuspension(c *change, v *Verdict) {
 		return !slices.Contains(r.admins, admin) || w.accusations(admin) > r.quarantine.most
 	})
 	must, may := len(certain) >= r.quarantine.signatures && len(adminsOf(c.rejections)) < r.k, len(possible) >= r.quarantine.signatures
-	for _, d := range w.survivors() {
+	for _, d := range ownOf(w.survivors()) {
 		switch is := d.suspends(c.device).hold(w.run.to); {
 		case is && !may:
 			v.breach("%s still has %s in quarantine, which its signers or a quorum have rejected", d.Name, c.device.Name)

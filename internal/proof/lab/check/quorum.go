@@ -132,6 +132,9 @@ func (w *world) signed(c *change) []*record.Event {
 // the admins in office have run a command that approves it.
 func quorum(w *world, v *Verdict) {
 	for _, c := range w.changes {
+		if !w.lead {
+			break
+		}
 		if v.Cases++; c.entry == nil || c.undone {
 			continue
 		}
@@ -139,12 +142,12 @@ func quorum(w *world, v *Verdict) {
 			v.breach("position %d was accepted at %s, before a quorum had approved %v", c.entry.Position, w.when(at), c)
 		}
 	}
-	for _, e := range w.events[record.Barred] {
+	for _, e := range w.judged(record.Barred) {
 		if d := w.byName[e.Peer]; d != nil && e.At.Add(w.Skew) < d.leaving {
 			v.breach("%s barred %s at %s, before a quorum had approved that", e.Device, e.Peer, w.when(e.At))
 		}
 	}
-	for _, d := range w.survivors() {
+	for _, d := range ownOf(w.survivors()) {
 		for _, member := range w.named(d.final.Present) {
 			if member.admitted == forever {
 				v.breach("%s lists %s, which no quorum approved", d.Name, member.Name)

@@ -8,7 +8,7 @@ import (
 
 // resume: a daemon starts again with every entry that it had announced as accepted.
 func resume(w *world, v *Verdict) {
-	for _, d := range w.devices {
+	for _, d := range w.own {
 		starts := 0
 		for _, e := range d.events {
 			if e.Kind == record.Unstarted && !d.torn.hold(e.At) {

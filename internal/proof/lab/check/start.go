@@ -15,7 +15,7 @@ type Start struct {
 }
 
 func (w *world) start() (s Start) {
-	for _, d := range w.devices {
+	for _, d := range w.own {
 		started, leased := d.first(record.Started, 0, nil), d.first(record.Leased, 0, nil)
 		if early := started != nil && started.At < w.run.from; early && leased != nil && !d.Joining {
 			zero := w.events[record.Started][0].At

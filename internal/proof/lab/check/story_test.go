@@ -59,7 +59,7 @@ func (s *story) drop(kind record.Kind, device string) {
 
 func (s *story) check() Report {
 	s.Sort()
-	return Check(&s.Record)
+	return checkBothWays(&s.Record)
 }
 
 var members = []string{"a-gateway", "a-1", "a-2", "b-gateway", "b-1", "b-2", "c-gateway", "d-gateway"}

@@ -23,13 +23,17 @@ type Straggler struct {
 
 // stragglers keeps and describes the last of the devices that took part in a removal.
 func (w *world) stragglers(all []Straggler, thief, origin *device, start record.Time) []Straggler {
-	slices.SortStableFunc(all, func(a, b Straggler) int { return cmp.Compare(b.Time, a.Time) })
-	last := slices.Clone(all[:min(len(all), maxStragglers)])
+	last := lastOf(all)
 	for i, s := range last {
 		d := w.byName[s.Device]
 		last[i].Doing = slices.Concat(w.condition(d, origin, start), w.siteTroubles(d, start), w.meanwhile(d, thief, period{start, start.Add(s.Time)}))
 	}
 	return last
+}
+
+func lastOf(all []Straggler) []Straggler {
+	slices.SortStableFunc(all, func(a, b Straggler) int { return cmp.Compare(b.Time, a.Time) })
+	return slices.Clone(all[:min(len(all), maxStragglers)])
 }
 
 // endedBefore returns the latest end of a period, up to t, or 0.

@@ -48,7 +48,9 @@ func (w *world) readStreams() {
 		s := streams[k]
 		if s == nil {
 			s = &stream{from: k.from, to: k.to}
-			streams[k], w.streams = s, append(w.streams, s)
+			if streams[k] = s; k.to.own { // a stream is judged where it ends
+				w.streams = append(w.streams, s)
+			}
 		}
 		if e.Kind == record.Sent {
 			s.sent, k.from.probed[k.to] = append(s.sent, e), true
@@ -170,7 +172,7 @@ func tunnels(w *world, v *Verdict) {
 
 // dueTransfers returns those that should have worked.
 func (w *world) dueTransfers() []*record.Event {
-	return slices.DeleteFunc(slices.Clone(w.events[record.Transferred]), func(e *record.Event) bool {
+	return slices.DeleteFunc(w.judged(record.Transferred), func(e *record.Event) bool {
 		from, to := w.byName[e.Device], w.byName[e.Peer]
 		return from == nil || to == nil ||
 			!slices.ContainsFunc(w.due(from, to, transferring), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to })
@@ -190,7 +192,7 @@ func (w *world) judgeLoss(s *stream, run record.Span, due period, v *Verdict) {
 
 // integrity: what arrives is what was sent.
 func integrity(w *world, v *Verdict) {
-	for _, e := range w.events[record.Transferred] {
+	for _, e := range w.judged(record.Transferred) {
 		if t := e.Transfer; t.Error == "" {
 			if v.Cases++; t.Got != t.Want {
 				v.breach("%d bytes from %s to %s arrived with hash %.12s, not %.12s", t.Bytes, e.Device, e.Peer, t.Got, t.Want)

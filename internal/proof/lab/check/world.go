@@ -13,7 +13,11 @@ type world struct {
 	run     period
 	events  map[record.Kind][]*record.Event
 	devices []*device
-	byName  map[string]*device
+	// own holds the devices that are judged here. The events of the others are there only as far as they bear on those.
+	own []*device
+	// lead is true in the one world that also judges what concerns no device.
+	lead   bool
+	byName map[string]*device
 	network
 	changes []*change
 	// log is the part of the final log that the run added, and regimes what its changes made of the organisation.
@@ -23,12 +27,12 @@ type world struct {
 	loose   map[string]record.Time
 	streams []*stream
 	delays  delays
-	notes   []string
 }
 
 // A device is one daemon's part of the world.
 type device struct {
 	record.Device
+	own bool
 	// events holds its own but probes, and the faults that took its disk.
 	events []*record.Event
 	// regimes holds when it may have gone by each of the world's.
@@ -75,12 +79,24 @@ func (d *device) first(kind record.Kind, t record.Time, fits func(*record.Event)
 	return nil
 }
 
-func newWorld(r *record.Record) *world {
-	w := &world{Header: r.Header, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, loose: map[string]record.Time{}}
+func newWorld(r *record.Record, lead bool, owns func(name string) bool) *world {
+	w := sketch(r, lead, owns)
+	w.mapNetwork()
+	w.readStreams()
+	w.readDelays()
+	return w
+}
+
+// sketch reads the faults, the commands and the log.
+func sketch(r *record.Record, lead bool, owns func(name string) bool) *world {
+	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, loose: map[string]record.Time{}}
 	for _, info := range r.Devices {
 		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}, probed: map[*device]bool{}}
 		if d.Joining {
 			d.admitted = forever
+		}
+		if d.own = owns(d.Name); d.own {
+			w.own = append(w.own, d)
 		}
 		w.devices, w.byName[d.Name] = append(w.devices, d), d
 	}
@@ -98,32 +114,45 @@ func newWorld(r *record.Record) *world {
 	}
 	w.readFinalLog()
 	w.readChanges()
-	w.mapNetwork()
-	w.readStreams()
-	w.readDelays()
-	w.writeNotes()
+	w.formGroups()
+	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !slices.ContainsFunc(w.regimes, eitherVouches(d, d)) })
 	return w
 }
 
-func (w *world) writeNotes() {
+// judged returns the events of a kind that are to be judged here.
+func (w *world) judged(kind record.Kind) []*record.Event {
+	return slices.DeleteFunc(slices.Clone(w.events[kind]), func(e *record.Event) bool {
+		if d := w.byName[e.Device]; d != nil {
+			return !d.own
+		}
+		return !w.lead
+	})
+}
+
+func ownOf(devices []*device) []*device {
+	return slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return !d.own })
+}
+
+func (w *world) notes() (notes []string) {
 	if w.Machines > 1 {
 		real := slices.DeleteFunc(slices.Clone(w.cuts), func(c *cut) bool {
 			return c.fault.Machines == nil || c.period.to < w.run.from || c.from > w.run.to
 		})
-		w.notes = append(w.notes, fmt.Sprintf("times on two machines compare within %v; %d times, one machine could not hear another", w.Skew, len(real)))
+		notes = append(notes, fmt.Sprintf("times on two machines compare within %v; %d times, one machine could not hear another", w.Skew, len(real)))
 	}
 	if late := w.events[record.Late]; len(late) > 0 {
-		w.notes = append(w.notes, fmt.Sprintf("%d steps began over a second late, so the machine may be overloaded; the last: %s", len(late), late[len(late)-1].Text))
+		notes = append(notes, fmt.Sprintf("%d steps began over a second late, so the machine may be overloaded; the last: %s", len(late), late[len(late)-1].Text))
 	}
 	if len(w.Missing) > 0 {
-		w.notes = append(w.notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
+		notes = append(notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
 	}
 	if i := slices.IndexFunc(w.changes, (*change).obscure); i >= 0 && len(w.events[record.KeyLent]) > 0 {
-		w.notes = append(w.notes, fmt.Sprintf("the log holds %v; such changes are taken to leave admins, vouchers and access alone", w.changes[i]))
+		notes = append(notes, fmt.Sprintf("the log holds %v; such changes are taken to leave admins, vouchers and access alone", w.changes[i]))
 	}
 	if position := w.highestAccepted(); !w.listedTo(position) {
-		w.notes = append(w.notes, fmt.Sprintf("no device could list the whole log up to position %d, so some changes may not have been followed", position))
+		notes = append(notes, fmt.Sprintf("no device could list the whole log up to position %d, so some changes may not have been followed", position))
 	}
+	return notes
 }
 
 func (w *world) highestAccepted() (top uint64) {

@@ -36,10 +36,13 @@ type timedSocket struct {
 	watch *stopwatch
 }
 
-func (s timedSocket) Serve(r transport.Receiver) { s.Socket.Serve(timedReceiver{r, s.watch}) }
+func (s timedSocket) Serve(r transport.Receiver) {
+	s.Socket.Serve(timedReceiver{r, r.(transport.Batcher), s.watch})
+}
 
 type timedReceiver struct {
 	transport.Receiver
+	transport.Batcher
 	*stopwatch
 }
 

@@ -147,8 +147,6 @@ func (t *traffic) exchange(ctx context.Context, to string, patience time.Duratio
 	if _, err := io.CopyN(io.MultiWriter(peer, hash), rand.NewChaCha8(seed), result.Bytes); err != nil {
 		return err
 	}
-	// A slow link may still have a whole send buffer to carry.
-	peer.patience += time.Duration(result.Bytes>>10) * 20 * time.Millisecond
 	var got [sha256.Size]byte
 	if _, err := io.ReadFull(peer, got[:]); err != nil {
 		return err
@@ -186,9 +184,25 @@ type patient struct {
 	patience time.Duration
 }
 
+// A sender can tell when its peer takes more of what was written.
+type sender interface{ Acknowledged() uint32 }
+
+// Read counts that as progress, since a slow link may still have a whole send buffer to carry.
 func (p patient) Read(b []byte) (int, error) {
-	_ = p.conn.SetReadDeadline(time.Now().Add(p.patience)) // a closed connection fails below
-	return p.conn.Read(b)
+	const looks = 20 // in one patience
+	progress := p.conn.(sender)
+	for acked, moved := progress.Acknowledged(), time.Now(); ; {
+		_ = p.conn.SetReadDeadline(time.Now().Add(p.patience / looks)) // a closed connection fails below
+		n, err := p.conn.Read(b)
+		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() {
+			return n, err
+		}
+		if now := progress.Acknowledged(); now != acked {
+			acked, moved = now, time.Now()
+		} else if time.Since(moved) >= p.patience {
+			return n, err
+		}
+	}
 }
 
 func (p patient) Write(b []byte) (int, error) {

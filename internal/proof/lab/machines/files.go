@@ -7,24 +7,29 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 )
 
 // maxFile bounds what one machine fetches from another.
 const maxFile = 1 << 30
 
-// A File is something that machine 0 fetches from each of the others.
+// A File is something that one machine fetches from another.
 type File string
 
 // The files.
 const (
 	Requests File = "requests"
-	Record   File = "record"
+	Outline  File = "outline"
+	Findings File = "findings"
 )
+
+// Excerpt is the file of events that are meant for one machine.
+func Excerpt(machine int) File { return File(fmt.Sprint("excerpt-", machine)) }
 
 func (g *Group) path(f File) string { return fmt.Sprintf("/%s/%s", g.Run, f) }
 
-// Offer makes a file available to machine 0.
+// Offer makes a file available to the other machines.
 func (g *Group) Offer(f File, data []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -35,11 +40,13 @@ func (g *Group) serve(w http.ResponseWriter, r *http.Request) {
 	g.mu.Lock()
 	data, offered := g.files[r.URL.Path]
 	g.mu.Unlock()
-	if source, _ := netip.ParseAddrPort(r.RemoteAddr); !offered || r.Method != http.MethodGet || source.Addr() != g.Machines[0].Addr() {
+	source, _ := netip.ParseAddrPort(r.RemoteAddr)
+	listed := slices.ContainsFunc(g.Machines, func(m netip.AddrPort) bool { return m.Addr() == source.Addr() })
+	if !offered || r.Method != http.MethodGet || !listed {
 		http.NotFound(w, r)
 		return
 	}
-	_, _ = w.Write(data) // machine 0 asks again
+	_, _ = w.Write(data) // the other machine asks again
 }
 
 // Fetch gets a file that another machine has offered, and keeps trying for a while.

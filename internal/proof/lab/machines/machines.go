@@ -1,9 +1,9 @@
 // Package machines joins the parts of a run that spans several machines. Each
 // reads the same scenario and plays its own part by the clock, so they need to
 // agree only on when to begin. They send each other heartbeats, which also
-// measure clock offsets and real partitions, and machine 0 fetches the devices'
-// join requests before the run and the records after it. Nothing that one
-// machine sends is run by another.
+// measure clock offsets and real partitions. Machine 0 fetches the devices' join
+// requests before the run, and all exchange what the checker needs after it.
+// Nothing that one machine sends is run by another.
 package machines
 
 import (
@@ -34,7 +34,6 @@ type Phase uint8
 const (
 	Seeded Phase = iota + 1 // its devices have their state
 	Leased                  // its daemons are up
-	Ended                   // its record is ready
 	Done                    // it needs nothing more from the others
 )
 

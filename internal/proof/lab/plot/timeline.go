@@ -187,17 +187,21 @@ func Timeline(r *record.Record, report check.Report) []byte {
 	for _, at := range report.Losses {
 		t.add(trouble, losses, red, t.zero.Add(at), t.zero.Add(at), 1)
 	}
-	return t.draw(report)
+	title := report.Scenario + ": timeline"
+	if r.Partial {
+		title += fmt.Sprintf(" of machine %d, with the losses of all", r.Machine)
+	}
+	return t.draw(title, report)
 }
 
-func (t *timeline) draw(report check.Report) []byte {
+func (t *timeline) draw(title string, report check.Report) []byte {
 	const left, right, top, row = 190.0, width - 75.0, 70.0, 22.0
 	lanes := slices.SortedFunc(maps.Values(t.lanes), func(a, b *lane) int {
 		return cmp.Or(cmp.Compare(a.section, b.section), cmp.Compare(a.first, b.first), cmp.Compare(a.name, b.name))
 	})
 	headings := slices.CompactFunc(slices.Clone(lanes), func(a, b *lane) bool { return a.section == b.section })
 	bottom := top + row*float64(len(lanes)+len(headings))
-	c := newCanvas(bottom+50, report.Scenario+": timeline", caption(report)+" Each lane has its own scale.")
+	c := newCanvas(bottom+50, title, caption(report)+" Each lane has its own scale.")
 	seconds, tick := t.length.Seconds(), 0.0
 	steps(1, func(step float64) bool {
 		tick = step

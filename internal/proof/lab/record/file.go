@@ -134,3 +134,49 @@ func Read(from io.Reader) (*Record, error) {
 	r.Sort()
 	return &r, nil
 }
+
+// WriteFile is Write to a new file.
+func (r *Record) WriteFile(name string) error {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.Write(file), file.Close())
+}
+
+// ReadFiles reads the record of a run, which may lie in a file for each of its machines.
+func ReadFiles(names ...string) (*Record, error) {
+	var header Header
+	parts := map[int]*Record{}
+	for _, name := range names {
+		r, err := readFile(name)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", name, err)
+		case !r.Partial && len(names) == 1:
+			return r, nil
+		case r.Machines != len(names):
+			return nil, fmt.Errorf("%s is from a run on %d machines; give one record for each", name, r.Machines)
+		case !r.Partial || parts[r.Machine] != nil || len(parts) > 0 && (r.Scenario != header.Scenario || r.Seed != header.Seed):
+			return nil, fmt.Errorf("%s is not one more machine's part of the same run", name)
+		}
+		if len(parts) == 0 || r.Machine == 0 {
+			header = r.Header
+		}
+		r.Devices, parts[r.Machine] = nil, r
+	}
+	ordered := make([]*Record, len(names))
+	for i := range ordered {
+		ordered[i] = parts[i]
+	}
+	return Merge(header, ordered), nil
+}
+
+func readFile(name string) (*Record, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return Read(file)
+}

@@ -31,7 +31,8 @@ type correction struct {
 
 func (c correction) apply(t Time) Time { return t.Add(c.by + time.Duration(c.drift*float64(t-c.from))) }
 
-func fit(events []Event) correction {
+// Measurements returns those of a machine's events by which Align corrects its clock.
+func Measurements(events []Event) []Event {
 	var measured []Event
 	for _, e := range events {
 		if e.Offset != nil && e.Offset.Error > 0 {
@@ -39,11 +40,19 @@ func fit(events []Event) correction {
 		}
 	}
 	if len(measured) == 0 {
-		return correction{}
+		return nil
 	}
 	byError := func(a, b Event) int { return int(a.Offset.Error - b.Offset.Error) }
 	third := (len(measured) + 2) / 3
-	early, late := slices.MinFunc(measured[:third], byError), slices.MinFunc(measured[len(measured)-third:], byError)
+	return []Event{slices.MinFunc(measured[:third], byError), slices.MinFunc(measured[len(measured)-third:], byError)}
+}
+
+func fit(events []Event) correction {
+	measured := Measurements(events)
+	if measured == nil {
+		return correction{}
+	}
+	early, late := measured[0], measured[1]
 	c := correction{from: early.At, by: early.Offset.By, error: max(early.Offset.Error, late.Offset.Error)}
 	if late.At > early.At {
 		c.drift = float64(late.Offset.By-early.Offset.By) / float64(late.At-early.At)
@@ -51,34 +60,49 @@ func fit(events []Event) correction {
 	return c
 }
 
-// Merge puts the records of a run's machines on the clock of the first, which
-// must be there. It changes their events. A machine whose record is nil is left out.
-func Merge(parts []*Record) *Record {
-	whole := &Record{Header: parts[0].Header}
+// Align puts the records of a run's machines on the clock of the first, and returns the error that is left. Any may be nil.
+func Align(devices []Device, parts []*Record) (skew time.Duration) {
 	corrections, machine := make([]correction, len(parts)), map[string]int{}
 	for i, part := range parts {
-		if part == nil {
-			whole.Missing = append(whole.Missing, i)
-			continue
+		if part != nil {
+			corrections[i] = fit(part.Events)
+			skew = max(skew, 2*corrections[i].error)
 		}
-		corrections[i] = fit(part.Events)
-		whole.Skew = max(whole.Skew, 2*corrections[i].error)
 	}
-	for _, d := range whole.Devices {
+	for _, d := range devices {
 		machine[d.Name] = d.Machine
 	}
 	for i, part := range parts {
 		if part == nil {
 			continue
 		}
-		for _, e := range part.Events {
-			sender := corrections[i]
+		part.Events = slices.DeleteFunc(part.Events, func(e Event) bool { return e.Kind == Alive })
+		for j := range part.Events {
+			e, sender := &part.Events[j], corrections[i]
 			if e.Kind == Heard {
 				sender = corrections[machine[e.Peer]]
 			}
-			if e.correct(corrections[i], sender); e.Kind != Alive {
-				whole.Events = append(whole.Events, e)
-			}
+			e.correct(corrections[i], sender)
+		}
+	}
+	return skew
+}
+
+// Merge makes one record of those of a run's machines, once they are aligned. One that is nil counts as missing.
+func Merge(h Header, parts []*Record) *Record {
+	whole, size := &Record{Header: h}, 0
+	whole.Partial, whole.Machine, whole.Missing = false, 0, slices.Clone(h.Missing)
+	for i, part := range parts {
+		if part != nil {
+			size += len(part.Events)
+		} else if !slices.Contains(whole.Missing, i) {
+			whole.Missing = append(whole.Missing, i)
+		}
+	}
+	whole.Events = make([]Event, 0, size)
+	for _, part := range parts {
+		if part != nil {
+			whole.Events = append(whole.Events, part.Events...)
 		}
 	}
 	whole.Sort()

@@ -26,7 +26,7 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns how long after u it is.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
-// A Record is a whole run, on one clock.
+// A Record is a whole run on one clock, or one machine's part of it.
 type Record struct {
 	Header
 	// Events is ordered by time.
@@ -49,6 +49,11 @@ type Header struct {
 	Position uint64   `json:"position"`
 	Devices  []Device `json:"devices"`
 	Machines int      `json:"machines"`
+	// Partial is true if this has the events of just one Machine.
+	Partial bool `json:"partial,omitzero"`
+	Machine int  `json:"machine,omitzero"`
+	// Partners, in the outline that a machine gives the others, names their devices whose events it needs.
+	Partners []string `json:"partners,omitzero"`
 	// Skew bounds the error between times taken on two machines.
 	Skew time.Duration `json:"skew"`
 	// Missing lists the machines whose records never arrived.

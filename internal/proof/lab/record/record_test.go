@@ -57,13 +57,35 @@ func TestMergeCorrectsOffsetAndDrift(t *testing.T) {
 		second.Events = append(second.Events, Event{At: local(seconds), Kind: Alive, Offset: &offset})
 	}
 
-	whole := Merge([]*Record{first, second, nil})
+	parts := []*Record{first, second, nil}
+	first.Skew = Align(first.Devices, parts)
+	whole := Merge(first.Header, parts)
 	if len(whole.Events) != 2 || whole.Skew != 2*time.Millisecond || !reflect.DeepEqual(whole.Missing, []int{2}) {
 		t.Fatalf("merged %+v", whole)
 	}
 	for _, pair := range [][2]Time{{whole.Events[0].At, real(50)}, {whole.Events[0].Span.FirstSent, real(49)}, {whole.Events[1].At, real(60)}} {
 		if off := pair[0].Sub(pair[1]).Abs(); off > time.Microsecond {
 			t.Errorf("a time is off by %v", off)
+		}
+	}
+}
+
+func TestTheRecordsOfAllMachinesAreReadAsOne(t *testing.T) {
+	var names []string
+	for machine := range 2 {
+		r := example()
+		r.Machines, r.Partial, r.Machine, r.Events = 2, true, machine, []Event{{At: Time(2 - machine), Kind: Began}}
+		names = append(names, filepath.Join(t.TempDir(), "record"))
+		if err := r.WriteFile(names[machine]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if whole, err := ReadFiles(names[1], names[0]); err != nil || whole.Partial || len(whole.Events) != 2 || whole.Events[0].At != 1 {
+		t.Errorf("read %+v, %v", whole, err)
+	}
+	for _, wrong := range [][]string{names[:1], {names[0], names[0]}} {
+		if _, err := ReadFiles(wrong...); err == nil {
+			t.Errorf("%d files of one machine are read as a whole run", len(wrong))
 		}
 	}
 }

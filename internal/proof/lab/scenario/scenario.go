@@ -44,6 +44,9 @@ type Scenario struct {
 	Sites   []Site  `yaml:"sites"`
 	Devices []Setup `yaml:"devices"`
 
+	// MachineCores is how many each machine has, for sharing out the devices that have cores of their own. The default is 8.
+	MachineCores uint8 `yaml:"machine_cores"`
+
 	// ColdStart starts every daemon at once, instead of the gateways first.
 	ColdStart bool `yaml:"cold_start"`
 

@@ -205,3 +205,31 @@ func FuzzPlan(f *testing.F) {
 		}
 	})
 }
+
+func TestMachinesWithReservedCoresGetFewerDaemons(t *testing.T) {
+	for name, machines := range map[string]int{"health-system": 300, "health-system-30000": 144, "health-system-6000": 24} {
+		s, err := Load("../../../../scenarios/" + name + ".yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, err := s.Plan()
+		if err != nil {
+			t.Fatal(err)
+		}
+		free, sharing := slices.Repeat([]int{8}, machines), make([]int, machines)
+		for i, machine := range p.Share(machines) {
+			d := &p.Devices[i]
+			if free[machine] -= d.Cores; d.Cores == 0 {
+				sharing[machine]++
+			}
+			if d.Cores == 0 && (p.IsHub(d) || slices.Contains(p.desks, d.Name)) {
+				t.Errorf("%s: %s has no core of its own", name, d.Name)
+			}
+		}
+		for machine := range machines {
+			if free[machine] < 1 || sharing[machine] > 55*free[machine] {
+				t.Errorf("%s: machine %d has %d cores for %d daemons", name, machine, free[machine], sharing[machine])
+			}
+		}
+	}
+}

@@ -19,6 +19,9 @@ type Selector []string
 const (
 	All      = "all"
 	Vouchers = "vouchers"
+	// Hubs are the vouchers that anyone can reach, and Desks the devices at which admins sign by default.
+	Hubs  = "hubs"
+	Desks = "desks"
 	// Laptops start up to date and running, and are neither a voucher nor an admin's desk.
 	Laptops = "laptops"
 	Joining = "joining"
@@ -83,6 +86,10 @@ func (p *Plan) matches(term string, d *Device) bool {
 		return true
 	case Vouchers:
 		return d.Voucher
+	case Hubs:
+		return p.IsHub(d)
+	case Desks:
+		return slices.Contains(p.desks, d.Name)
 	case Laptops:
 		return !d.Voucher && !d.Joining && !d.Off && d.Behind == 0 && !slices.Contains(p.desks, d.Name)
 	case Joining:

@@ -7,7 +7,7 @@ import (
 	"qmesh/internal/base/lists"
 )
 
-// Share returns the machine of each device, so that each machine has about as many. Only a
+// Share returns the machine of each device, so that each machine has about as many for each core that they share. Only a
 // site that is larger than one machine's share is split. An admin has one record of votes, so
 // every site at which anybody signs is on machine 0. A hub works for the whole mesh, so hubs are kept apart.
 func (p *Plan) Share(machines int) []int {
@@ -24,35 +24,70 @@ func (p *Plan) Share(machines int) []int {
 		}
 	}
 	machine, load := make([]int, len(p.Devices)), make([]int, machines)
-	// A part is some neighbours in machine, which go to one machine together.
-	assign := func(part []int, to int) { copy(part, slices.Repeat([]int{to}, len(part))) }
-	signing, share := p.SitesOf(places), (len(p.Devices)+machines-1)/machines
-	var parts, withHub [][]int
-	rest := machine
+	weight := p.weigher(machines)
+	assign := func(part []Device, to int) {
+		for _, d := range part {
+			machine[d.Index] = to
+		}
+	}
+	signing, share := p.SitesOf(places), (weight(p.Devices)+machines-1)/machines
+	// A part is some neighbours, which go to one machine together.
+	var parts, withHub [][]Device
+	rest := p.Devices
 	for i, site := range p.Sites {
 		whole := rest[:site.Devices]
 		rest = rest[site.Devices:]
 		switch {
 		case slices.Contains(signing, i):
-			load[0] += site.Devices
+			load[0] += weight(whole)
 		case site.Alone && len(load) > 1:
 			load = load[:len(load)-1]
 			assign(whole, len(load))
-		case site.Uplink.Open() && !site.NoGateway && site.Devices <= share/4:
+		case site.Uplink.Open() && !site.NoGateway && weight(whole) <= share/4:
 			withHub = append(withHub, whole)
 		default:
-			pieces := (site.Devices + share - 1) / share
-			parts = slices.AppendSeq(parts, slices.Chunk(whole, (site.Devices+pieces-1)/pieces))
+			pieces := (weight(whole) + share - 1) / share
+			parts = append(parts, divide(whole, (weight(whole)+pieces-1)/pieces, weight)...)
 		}
 	}
-	largestFirst := func(a, b []int) int { return cmp.Compare(len(b), len(a)) }
+	largestFirst := func(a, b []Device) int { return cmp.Compare(weight(b), weight(a)) }
 	slices.SortStableFunc(parts, largestFirst)
 	slices.SortStableFunc(withHub, largestFirst)
-	large := len(lists.Filter(parts, func(part []int) bool { return len(part) > share/4 }))
+	large := len(lists.Filter(parts, func(part []Device) bool { return weight(part) > share/4 }))
 	for _, part := range slices.Insert(parts, large, withHub...) {
 		idlest := slices.Index(load, slices.Min(load))
 		assign(part, idlest)
-		load[idlest] += len(part)
+		load[idlest] += weight(part)
 	}
 	return machine
+}
+
+// weigher returns a function that counts devices. A core that one has to itself counts as the devices that would otherwise share it.
+func (p *Plan) weigher(machines int) func([]Device) int {
+	sharing, cores := 0, machines*cmp.Or(int(p.MachineCores), 8)
+	for _, d := range p.Devices {
+		if cores -= d.Cores; d.Cores == 0 {
+			sharing++
+		}
+	}
+	perCore := 1 + sharing/max(cores, 1)
+	return func(devices []Device) (weight int) {
+		for i := range devices {
+			weight += max(1, devices[i].Cores*perCore)
+		}
+		return weight
+	}
+}
+
+// divide cuts devices into runs that weigh no more than most, or hold just one.
+func divide(devices []Device, most int, weight func([]Device) int) (runs [][]Device) {
+	first, sum := 0, 0
+	for i := range devices {
+		one := weight(devices[i : i+1])
+		if i > first && sum+one > most {
+			runs, first, sum = append(runs, devices[first:i]), i, 0
+		}
+		sum += one
+	}
+	return append(runs, devices[first:])
 }

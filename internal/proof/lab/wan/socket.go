@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/batch"
 	wirepacket "qmesh/internal/network/packet"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/network/udp"
@@ -123,7 +124,8 @@ type lane struct {
 	*socket
 	removals bool
 	// waiting holds the packets in flight to it, soonest first.
-	waiting []packet
+	waiting  []packet
+	deadline time.Time
 }
 
 func (s *socket) Port() uint16 { return s.port }
@@ -232,10 +234,13 @@ func (s *socket) Serve(r transport.Receiver) {
 	s.Guard(realRegulars{r, s})
 	for i, conn := range s.Conns {
 		l := &lane{socket: s, removals: i == transport.RemovalQueue}
-		if read := func() { l.serve(conn, r) }; l.removals {
-			readers.Go(func() { udp.OnLargeStack(read) })
-		} else {
-			readers.Go(read)
+		switch batcher, batches := r.(transport.Batcher); {
+		case l.removals:
+			readers.Go(func() { udp.OnLargeStack(func() { l.serve(conn, r) }) })
+		case batches && s.ForTunnels(i):
+			readers.Go(func() { l.serveTunnels(conn, r, batcher) })
+		default:
+			readers.Go(func() { l.serve(conn, r) })
 		}
 	}
 	readers.Wait()
@@ -265,7 +270,6 @@ func (r realRegulars) Regulars() []transport.Regular {
 
 // serve holds delayed packets itself, so an undelayed one meets no other goroutine.
 func (s *lane) serve(conn *udp.Conn, r transport.Receiver) {
-	var deadline time.Time
 	for reader := udp.NewReader(64 << 10); ; {
 		m, err := reader.Read(conn)
 		if errors.Is(err, net.ErrClosed) {
@@ -273,12 +277,38 @@ func (s *lane) serve(conn *udp.Conn, r transport.Receiver) {
 		} else if err == nil {
 			s.take(m.Data, r)
 		}
-		if next := s.release(r); !next.Equal(deadline) {
-			deadline = next
-			_ = conn.SetReadDeadline(next) // fails only once closed, which Read reports
-		}
+		s.wakeAt(conn, s.release(r))
 	}
 }
+
+func (s *lane) wakeAt(conn *udp.Conn, next time.Time) {
+	if !next.Equal(s.deadline) {
+		s.deadline = next
+		_ = conn.SetReadDeadline(next) // fails only once closed, which Read reports
+	}
+}
+
+// serveTunnels is serve with the product's own workers, which take each batch into the tunnel themselves.
+func (s *lane) serveTunnels(conn *udp.Conn, r transport.Receiver, batcher transport.Batcher) {
+	batch.Serve(func() batch.Read {
+		gatherer, b := udp.NewGatherer(conn, 64<<10), &batched{r, batcher.NewTunnelBatch()}
+		return func() (rest func(), ok bool) {
+			messages, err := gatherer.Gather()
+			for _, m := range messages {
+				s.take(m.Data, b)
+			}
+			s.wakeAt(conn, s.release(b))
+			return b.Hand(), !errors.Is(err, net.ErrClosed)
+		}
+	})
+}
+
+type batched struct {
+	transport.Receiver
+	transport.TunnelBatch
+}
+
+func (b *batched) Receive(data []byte, segment int, from netip.AddrPort) { b.Add(data, segment, from) }
 
 // take reads one real datagram.
 func (s *lane) take(buf []byte, r transport.Receiver) {

@@ -1,0 +1,175 @@
+package check
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"qmesh/internal/proof/lab/record"
+)
+
+// A Part judges the devices of one machine, so that no machine has to hold the record of a whole run. Its methods are called in order:
+//
+//  1. Each machine gives all the others its Outline: the faults, commands and other rare events.
+//  2. With those it can tell which of its other events bear on whom, and makes Excerpts.
+//  3. With the excerpts for it, it can Judge its devices as Check would.
+//  4. Machine 0 does Add with the findings of each of the others, and makes the Report.
+//
+// Lists have a place for each machine. A machine's own is ignored, and nil stands for one that gave nothing.
+type Part struct {
+	own *record.Record
+	// homes holds the machine of each device.
+	homes map[string]int
+	// known holds the events at hand, by machine.
+	known    []*record.Record
+	world    *world
+	findings *Findings
+}
+
+// NewPart takes a machine's own record, which Excerpts puts on the clock of machine 0.
+func NewPart(own *record.Record) *Part {
+	p := &Part{own: own, homes: map[string]int{}}
+	for _, d := range own.Devices {
+		p.homes[d.Name] = d.Machine
+	}
+	return p
+}
+
+func (p *Part) owns(device string) bool { return p.homes[device] == p.own.Machine }
+
+func isTraffic(e *record.Event) bool {
+	return e.Kind == record.Sent || e.Kind == record.Heard || e.Kind == record.Transferred
+}
+
+// plentiful holds the kinds that grow with the devices or with time. All others go into an outline.
+var plentiful = map[record.Kind]bool{
+	record.Sent: true, record.Heard: true, record.Transferred: true,
+	record.Received: true, record.Barred: true, record.Saved: true, record.Accepted: true, record.Leased: true, record.Lapsed: true, record.CatchingUp: true,
+	record.Started: true, record.Sampled: true, record.Inspected: true, record.Loaded: true, record.Alive: true,
+}
+
+// Outline shares memory with the machine's record, so write it out before the next step.
+func (p *Part) Outline() *record.Record {
+	outline := &record.Record{Header: record.Header{Version: record.Version}, Events: record.Measurements(p.own.Events)}
+	partners := map[string]bool{}
+	for _, e := range p.own.Events {
+		if !plentiful[e.Kind] {
+			outline.Events = append(outline.Events, e)
+		} else if (e.Kind == record.Heard || e.Kind == record.Transferred) && !p.owns(e.Peer) {
+			partners[e.Peer] = true
+		}
+	}
+	outline.Partners = slices.Sorted(maps.Keys(partners))
+	return outline
+}
+
+// Excerpts takes the outlines, and yields what each of the other machines needs beside this one's.
+func (p *Part) Excerpts(outlines []*record.Record) iter.Seq2[int, *record.Record] {
+	p.known = slices.Clone(outlines)
+	p.known[p.own.Machine] = p.own
+	p.own.Skew = record.Align(p.own.Devices, p.known)
+	merged := record.Merge(p.own.Header, p.known)
+	common := sketch(merged, false, p.owns).neededByAll()
+	var events []*record.Event
+	for i := range merged.Events {
+		if e := &merged.Events[i]; plentiful[e.Kind] {
+			events = append(events, e)
+		}
+	}
+	return func(yield func(int, *record.Record) bool) {
+		for machine, outline := range outlines {
+			if machine != p.own.Machine && outline != nil && !yield(machine, p.excerpt(machine, set(outline.Partners), events, common)) {
+				return
+			}
+		}
+	}
+}
+
+// excerpt has the common events, the traffic with a machine's devices, and all else about the devices whose traffic is judged there.
+func (p *Part) excerpt(machine int, partners map[string]bool, events []*record.Event, common map[*record.Event]bool) *record.Record {
+	for _, e := range events {
+		if e.Kind == record.Sent && p.homes[e.Peer] == machine {
+			partners[e.Device] = true
+		}
+	}
+	excerpt := &record.Record{Header: record.Header{Version: record.Version}}
+	for _, e := range events {
+		needed := common[e] || partners[e.Device]
+		switch {
+		case isTraffic(e):
+			needed = p.homes[e.Peer] == machine
+		case e.Kind == record.Loaded:
+			needed = machine == 0
+		}
+		if needed {
+			excerpt.Events = append(excerpt.Events, *e)
+		}
+	}
+	return excerpt
+}
+
+// neededByAll returns those of a sketch's events on which the verdict for any device may depend.
+// Where a rule asks who was first, the first of each machine is enough.
+func (w *world) neededByAll() map[*record.Event]bool {
+	events := slices.Concat(w.events[record.Started], w.events[record.Sampled], slices.Collect(maps.Values(w.firstHeads())))
+	var top uint64
+	for _, e := range w.events[record.Accepted] {
+		if e.Position > top {
+			top, events = e.Position, append(events, e)
+		}
+	}
+	loose, barredSince := w.firstLoose(), map[string]bool{}
+	for _, e := range w.events[record.Barred] {
+		if e.At > loose && !barredSince[e.Peer] {
+			barredSince[e.Peer], events = true, append(events, e)
+		}
+	}
+	witnesses, survivors := slices.Clone(w.vouchers), w.survivors()
+	for _, e := range w.events[record.Ran] {
+		if e.Command.Admin != "" {
+			witnesses = append(witnesses, w.named([]string{e.Device})...)
+		}
+	}
+	for _, c := range w.changes {
+		if !c.removal {
+			continue
+		}
+		events = append(append(events, w.firstBarred(c.device)), w.firstHolders(c.device)...)
+		if i := slices.IndexFunc(survivors, c.doneAt); i >= 0 {
+			witnesses = append(witnesses, survivors[i])
+		}
+	}
+	for _, d := range witnesses {
+		events = append(events, d.events...)
+	}
+	return set(events)
+}
+
+// Judge takes the excerpts for this machine, and empties their list.
+func (p *Part) Judge(excerpts []*record.Record) *Findings {
+	for machine, excerpt := range excerpts {
+		switch {
+		case machine == p.own.Machine || p.known[machine] == nil:
+		case excerpt == nil:
+			p.known[machine] = nil
+		default:
+			p.known[machine].Events, excerpts[machine] = append(p.known[machine].Events, excerpt.Events...), nil
+		}
+	}
+	merged := record.Merge(p.own.Header, p.known)
+	p.known = nil
+	p.world = newWorld(merged, p.own.Machine == 0, p.owns)
+	p.findings = p.world.findings()
+	return p.findings
+}
+
+// Add takes the findings of another machine, or nil if it gave none.
+func (p *Part) Add(machine int, f *Findings) {
+	if f == nil {
+		f = &Findings{Missing: []int{machine}}
+	}
+	p.findings.add(f)
+}
+
+// Report covers the devices of all the machines.
+func (p *Part) Report() Report { return p.world.report(p.findings) }
