@@ -134,6 +134,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [keeping-to-budgets](keeping-to-budgets.md) | Which rules were missing where a site passed its budget, or a heal was found late? |
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
+| [swarm](swarm.md) | How can 32 cores play real hubs among 100,000 devices, and what do today's hubs cost? |
+| [judging-in-place](judging-in-place.md) | How is a run of 100,000 judged when no machine can hold its record? |
 | [independent-check](independent-check.md) | Do the promises hold on TUN behind real NAT, and are the tests that their authors changed still strict? |
 | [loosened-checks](loosened-checks.md) | Which eased checks are still weaker than their promise, and which limits are really bugs? |
 | [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |
