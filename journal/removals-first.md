@@ -1,55 +1,50 @@
-# Removals first
+# A queue for removals that nothing else can fill
 
-**Problem.** With 280 changes to pairs' routes waiting, the advised `approve --all` took 129 s to sign a theft's removal, where `approve ID` took 0.3 s.
-`pending` took 30 s, and the page showed no card in a minute. An earlier fix had capped the page's work, so that past 50 changes most cards went unchecked.
-A helpdesk's removal that lacked one agent was shown to no admin at all.
+## The problem
 
-The figures are for 9,800 devices and 140 pairs that all route 192.168.1.0/24, on three cores of a machine whose load was 80 to 130 on 32.
-The queue renumbers pairs, edits and moves devices, adds rules and adds devices. The tools are `BenchmarkTheftBehindAQueue` and `BenchmarkHelpdeskBehindAQueue` in `internal/people/cli`, and `BenchmarkTable` in the wallet.
+A gateway of 120 laptops on 4% of a core took 3 to 16 s to bar a thief. Up to 12 MB of checks stood in the socket that orders shared, and each order then waited for the port's lock.
+Anyone could fill that socket on purpose, since a packet's lane is one byte in the clear. Windows and macOS had one socket for everything.
 
-## What cost the square
+An order for 50 devices did not leave a 1 Mbit/s uplink in 60 s while another device offered that uplink 4 Mbit/s. The order has three pieces, a full queue takes at most one of a burst, and each try had a new serial.
 
-| check | why | now |
-|---|---|---|
-| conflicts | every change of routes claimed the one subject "subnets", so each pair was applied in both orders: 9.1 s for 200 changes | a route takes its subnet in each of its gateway's networks, and depends on each wider subnet. 1,000 changes take 0.6 to 1.1 s |
-| a pair's last subnet, a device's home | each was applied behind every other change that adds a route or joins a network: 1.7 s more for 200 | only behind those that edit the same device or its partner |
-| a leaver's new device | each addition listed the whole queue and the saved entries again | once for the queue |
-| what a card does together with the others | each card applied all the others: 0.6 s a card behind 1,000 | each change is applied about log n times |
+## Telling orders from checks
 
-**A subject for each gateway** was tried first, by the tester. It was quick, and missed two gateways of one clinic that take overlapping subnets.
-A subject for each network would be slow again where all gateways share one. Two subnets overlap only if one holds the other, which fits the claims that there already were.
-A random test compares the claims with applying every pair. In 60,000 seeds it found one miss: a replaced gateway whose standby had its routes, and whose successor had others.
-
-**Leaving one change out** is done by halves: apply the second half and go into the first, and then the other way round.
-That reorders changes, which would break an edit of a device that another change adds. So the halves are made of whole groups of changes that can conflict, and order is kept inside each group.
-A group still costs its square. That takes hundreds of changes to one device, or to one network's rules with a withdrawal among them, and no removal waits for it.
-
-## Linear is not enough
-
-My first guess was that removing the square would do. It would not. One preview compares every device's plain addresses, which takes 35 to 60 ms here, so the prompt for 1,000 changes still takes 70 s.
-So each tool now deals with the removals before it looks at the rest.
-
-- **`approve --all`** asks about them and signs their orders, and then goes on. Running `approve ID` and then `approve --all` was the simpler design. But the admin who completes the order would then vote to pass the whole queue, and the others would need another round. So the first step casts no vote, and the second does not count as approving again.
-- **`pending`** prints the reports before it reads the queue, and the removals before it checks the others.
-- **The page** gets a removal's card whole, and the others with no Approve until the desk has checked them in the background, replacements first. Doing a slice of that work at each request needed no goroutine, but the first slice takes 3 s, and a theft would wait for it.
-- **The desk** adds a new snapshot to the ledger that it holds, and keeps the result only if that encodes to the same bytes. An agent reads an unchanged snapshot once.
-
-| behind 1,000 changes | to the theft |
+| option | verdict |
 |---|---|
-| `pending` shows it | 0.9 s |
-| `approve --all` asks, and has signed | 0.9 s and 1.1 s |
-| a desk that has just started lays its card | 0.9 s |
-| a running desk | 0.3 s |
+| a new lane byte for checks | release 58bc3ff would put those checks behind its lookups, and its own would still sit among the orders |
+| by length: over 150 bytes in the first lane | **chosen.** It works for both releases. A long check or list of names also lands there, which costs only a step |
 
-Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
-Five agents that share those three cores took 12 s longer to cut a device off behind that queue, and 6 s longer once they read it only when it changed. They were not timed on machines of their own.
+In a first sketch, a socket of their own cut the worst cut-off from 3–16 s to 1.6 s, and skipping the lock as well cut it to 1.1 s. Skipping the lock alone did nothing.
 
-## A stalled request
+## Keeping floods out
 
-A delegate's request lives in memory for 15 minutes, and only agents look at it. There were two ways to show it.
+| option | verdict |
+|---|---|
+| read fast, and queue fairly in the daemon | a starved daemon cannot read fast. It is all that other systems allow, so they do this |
+| let the kernel pass known source addresses | a relay forwards a thief's packets from its own address |
+| let the kernel pass known keys | keys are in the clear, so anyone can claim one. It is kept for 58bc3ff's senders, with a budget apart |
+| a secret ticket for each pair, in the nonce | **chosen.** It needs no exchange, crosses relays, and looks like a random nonce to 58bc3ff |
 
-- Listing open requests in each tool needs new code in `pending`, the gauges, the webhooks and the page, and a way to dismiss one. The removal would vanish after 15 minutes, or at a restart, before an admin wakes.
-- **A report** is stored, repeated, shown everywhere and can be dismissed, and the previous release understands it. So the device at which the removal was asked for files one after 15 s. It is the daemon that does so, since the command may be interrupted. An agent's device follows after 30 to 60 s, if no report names the request.
+The list of tickets is loaded only during a flood. Loading it at each change of links would have the kernel compile a program each time, on every device, for nothing.
+Overrunning a budget moves a sender to the checks' queue and bars nobody, so the budget can be low. What that sender already had in the queue is dropped, and the next check repairs it.
 
-A device may have five reports open. Stalled removals use three, and the others take their turns from memory, so a restart loses those.
-Filing at once would have lost none, but would wake the admins for every leaver.
+The rule is written once, as a BPF program. Other systems run the same program in Go's interpreter, at the cost of one more copy of each control packet.
+
+## Large orders
+
+| design | worst cut-off of 50 devices through that uplink |
+|---|---|
+| a new serial for each try | over 60 s |
+| the same bytes for each try, and the receiver asks for what it lacks | 8.5 s, in one run |
+| and a 7-byte notice after the pieces | 1.0, 1.3 and 1.3 s |
+
+The second row was expected to be enough. But a receiver cannot ask until one piece has come, and the pieces for all hubs leave in one burst that mostly meets a full queue. A queue that counts bytes nearly always has room for the notice.
+
+Sealing each piece as its own message would add up across relays too, but 58bc3ff could not read it, and nothing on the wire says which release a peer runs. Erasure codes need as many packets, and do not know when to stop.
+
+Repeating the bytes needs a repeated nonce. It is a MAC of the sender and the order, so only identical plaintexts share one. With 72 bits, a million orders between one pair collide with odds of one in 10^10.
+
+## What is left
+
+A flood of short packets can still drown checks, so a lost order is then repaired late. Inside one TCP connection, an order waits for what the peer sent before it.
+Floods were tested by sorting and blocking readers, and not with a flood at line rate.
