@@ -29,7 +29,7 @@ Two of my first wordings were wrong, and the existing tests caught both.
 
 Package `words` now says each fact once, and the console gets those words beside the facts. A phrase that holds a time is sent in parts, since a console that is reached through SSH is often in another zone. Package `search` serves the flags and both boxes. It takes 0.25 s for three words among 100,000 devices, in one run on a busy machine (`BenchmarkFindAmong100000`).
 
-`owner:` goes by the closest kind of match that any device has. So `owner:rene` finds René, unless there is a Rene too. `remove --owner` still wants the exact spelling, because a guess there cuts off somebody else.
+`owner:` goes by the closest kind of match that any device has. So `owner:rene` finds René, unless there is a Rene too. The flags want the exact spelling, because a guess there cuts off somebody else. I first let `devices --owner` guess too, and a tester (a model) showed a leaver's script listing another person's devices for removal.
 
 Four faults were in the facts, and so in `status` too.
 

@@ -223,7 +223,7 @@ func (a *app) devicesCommand() *cobra.Command {
 			if len(devices) == 0 {
 				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
 			}
-			if err := checkLabels(devices, network, tag); err != nil {
+			if err := checkLabels(ctx, svc, devices, network, tag); err != nil {
 				return err
 			}
 			devices = orEmpty(words.Select(devices, search.Labels{Network: network, Tag: tag, Owner: owner}))
@@ -242,13 +242,21 @@ func (a *app) devicesCommand() *cobra.Command {
 	return a.withJSON(cmd)
 }
 
-// checkLabels refuses a network or a tag that no device has, since an empty list would pass for an answer. A leaver owns none.
-func checkLabels(devices []api.Device, network, tag string) error {
-	switch none := func(l search.Labels) bool { return len(devices) > 0 && len(words.Select(devices, l)) == 0 }; {
-	case none(search.Labels{Network: network}):
-		return withNext(fmt.Errorf("no device is in the network %.80q", network), "check its spelling in 'qmesh devices'")
-	case none(search.Labels{Tag: tag}):
+// checkLabels refuses a network that does not exist or a tag that no device has, since an empty list would pass for an answer.
+func checkLabels(ctx context.Context, svc api.Service, devices []api.Device, network, tag string) error {
+	none := func(l search.Labels) bool { return len(devices) > 0 && len(words.Select(devices, l)) == 0 }
+	if none(search.Labels{Tag: tag}) {
 		return withNext(fmt.Errorf("no device has the tag %.80q", tag), "check its spelling in 'qmesh devices'")
+	}
+	if !none(search.Labels{Network: network}) {
+		return nil
+	}
+	l, err := peekLedger(ctx, svc)
+	if err != nil {
+		return err
+	}
+	if _, exists := l.Roster().Network(strings.ToLower(network)); !exists {
+		return withNext(fmt.Errorf("no device is in the network %.80q", network), "check its spelling in 'qmesh devices'")
 	}
 	return nil
 }

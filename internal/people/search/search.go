@@ -27,10 +27,11 @@ const nobody = "none"
 // Labels are what a device must have in full. An empty one asks for nothing.
 type Labels struct{ Network, Tag, Owner string }
 
-// Select returns the indices of the devices that have some labels. It is a query of "network:", "tag:" and "owner:", but takes no part of an owner.
+// Select returns the indices of the devices that have some labels. It is a query of "network:", "tag:" and "owner:",
+// but takes an owner only as spelt, since scripts act on the list.
 func Select(devices []Device, labels Labels) []int {
 	terms := []term{{kind: network, text: labels.Network}, {kind: tag, text: labels.Tag}, {kind: owner, text: labels.Owner}}
-	return index(devices).find(lists.Filter(terms, func(t term) bool { return t.text != "" }), folded)
+	return index(devices).find(lists.Filter(terms, func(t term) bool { return t.text != "" }), spelled)
 }
 
 // Find returns the indices of the devices that match every term of a query, whatever its case and accents.
@@ -101,7 +102,8 @@ func (c catalogue) match(t term) []closeness {
 				matches[i] = max(matches[i], compare(label, text))
 			}
 		}
-		exactly := matches[i] == folded && (c.owners[i] != text || strings.EqualFold(d.Owner, typed))
+		ofOwner := c.owners[i] == text && (t.kind == "" || t.kind == owner)
+		exactly := matches[i] == folded && (!ofOwner || strings.EqualFold(d.Owner, typed))
 		unowned := t.kind == owner && text == nobody && d.Owner == ""
 		if exactly || unowned || mayBeKey && strings.HasPrefix(d.Key.String(), text) {
 			matches[i] = spelled

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -92,17 +93,19 @@ func TestASearchFindsOrdinarySpellingsAndWholeLabels(t *testing.T) {
 func TestAFlagSelectsWhatItsTermFinds(t *testing.T) {
 	for _, d := range people {
 		for query, labels := range map[string]Labels{
-			"network:" + d.Networks[0]: {Network: d.Networks[0]},
-			"owner:" + d.Owner:         {Owner: d.Owner},
-			`owner:"` + fold(d.Owner):  {Owner: fold(d.Owner)},
+			"network:" + d.Networks[0]:           {Network: d.Networks[0]},
+			"owner:" + d.Owner:                   {Owner: d.Owner},
+			`owner:"` + strings.ToLower(d.Owner): {Owner: strings.ToLower(d.Owner)},
 		} {
 			if found, selected := Find(people, query), Select(people, labels); len(found) == 0 || !slices.Equal(found, selected) {
 				t.Errorf("%q finds %v, and the flag selects %v", query, found, selected)
 			}
 		}
 	}
-	if got := Select(people, Labels{Owner: "ann"}); got != nil {
-		t.Errorf("part of an owner selects %v", got)
+	for _, another := range []string{"ann", "Jose Muller"} {
+		if got := Select(people, Labels{Owner: another}); got != nil {
+			t.Errorf("%q selects %v", another, got)
+		}
 	}
 }
 
