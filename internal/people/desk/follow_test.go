@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/people/desk/wallet"
 )
 
 func TestADeskReadsOnlyTheNewsOfAQueueAndForgetsWhatItsDeviceHas(t *testing.T) {
@@ -38,4 +39,27 @@ func TestADeskReadsOnlyTheNewsOfAQueueAndForgetsWhatItsDeviceHas(t *testing.T) {
 	org.Append(changes[0])
 	changes = changes[1:]
 	read(restored, snapshot(10))
+}
+
+// BenchmarkTheftAtARunningDesk times the way from a snapshot with a new removal to its card, behind 1,000 changes among 9,800 devices. The target is 1 s.
+func BenchmarkTheftAtARunningDesk(b *testing.B) {
+	r, org := newRoom(b), chaintest.Paired(140, 70, chaintest.HomeLAN)
+	queue, device := org.Queue(append(org.Chores(1000), org.Remove("clinic-9-device-9"))...), org.Ledger()
+	_, err := device.Add(chain.Bundle{Log: queue.Log, Records: queue.Records[:1000]})
+	r.must(err)
+	before, err := follow(nil, device.Snapshot())
+	r.must(err)
+	_, err = device.Add(queue)
+	r.must(err)
+	key, record, err := wallet.NewKey(org.Scope.Log, wallet.Lock{Secret: make([]byte, 32)})
+	r.must(err)
+	for b.Loop() {
+		snapshot, err := chain.DecodeBundle(device.Snapshot().Encode())
+		r.must(err)
+		l, err := follow(before, snapshot)
+		r.must(err)
+		if table, err := wallet.LayRemovals(l, key.Public, record, nil); err != nil || table.Cards[0].Approve == nil {
+			b.Fatal("no theft is on offer: ", err)
+		}
+	}
 }
