@@ -39,7 +39,7 @@ So each tool now deals with the removals before it looks at the rest.
 | `pending` shows it | 0.9 s |
 | `approve --all` asks, and has signed | 0.9 s and 1.1 s |
 | a desk that has just started lays its card | 0.9 s |
-| a running desk | 0.3 s |
+| a running desk does (`BenchmarkTheftAtARunningDesk`). Its page asks once a second | 0.24 s |
 
 Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
 Five agents that share those three cores took 12 s longer to cut a device off behind that queue, and 6 s longer once they read it only when it changed. They were not timed on machines of their own.

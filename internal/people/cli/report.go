@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/search"
 )
 
 func (a *app) reportCommand() *cobra.Command {
@@ -22,12 +23,13 @@ func (a *app) reportCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Asks the admins to remove a device, and prints the report's id. Any member can run
 it, with no admin key, and on Linux or Windows as any user. It blocks nothing by itself. It
 stays open, and the admins' webhooks repeat it, until the device is removed or an
-admin dismisses it. A member may have %d open at once.`, reports.Quota),
+admin dismisses it. A member may have %d open at once. DEVICE may also be the name
+of a person who has just one.`, reports.Quota),
 		Example:           `  qmesh report reception-phone --reason "taken from the front desk"`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
-			r, err := svc.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
+			r, err := svc.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err
 			}
@@ -37,7 +39,7 @@ admin dismisses it. A member may have %d open at once.`, reports.Quota),
 			}
 			return a.showFiled(api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
 		}, func(ctx context.Context, r api.Reception, args []string) error {
-			filed, err := r.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
+			filed, err := r.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err
 			}
