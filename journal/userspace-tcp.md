@@ -41,15 +41,27 @@ The kernel used BBR with its default buffers. Random loss on such a link still s
 [One member's stalled uploads could take gigabytes](bugs/stalled-uploads-grow-a-userspace-daemon.md). Two earlier attempts cut windows by the count of connections, or after promising them. The rule now is that no window is promised unless a budget holds it.
 
 Each buffer starts at 32 KiB. The rest is lent from 128 MiB for each peer's address and 256 MiB in all, with one such budget for each direction.
-A receive buffer grows to 16 times what the program reads in a round trip, up to 512 KiB, and beyond that to 6 times. It is repaid only when the connection closes. A send buffer promises nothing, so one that has emptied is taken back when the budget is short.
+A receive buffer grows to 16 times what the program reads in a round trip, up to 512 KiB, and beyond that to 6 times once it has carried 128 KiB. It is repaid only when the connection closes. A send buffer promises nothing, so one that has emptied is taken back when the budget is short.
 
 What went wrong on the way:
 
 - gVisor's adapter tunes the receive buffer on every read, on any path, which took it past the budget. It tunes the send buffer too, and reset ours to its maximum, which cut a near upload from 190 to 20 Mbit/s. Both tunings are now off.
 - That second tuning had been undoing the sharing of one send buffer among writers. Without it an upload at 10 ms was 15% slower, so a writer's share is now at least twice its congestion window.
-- With 64 MiB, of which a connection could take a quarter of what was left, about 135 connections that had each carried 32 KiB and fallen idle would have spent the budget. A pool of database connections does that. So the first 512 KiB now take at most a 64th of what is left.
+- With 64 MiB, of which a connection could take a quarter of what was left, about 135 connections that had each carried 32 KiB and fallen idle would have spent the budget. A pool of database connections does that. With 128 MiB and a 64th for the first 512 KiB, 300 such connections still took a satellite upload from 12.7 s to 17 s. A tester found 1,000 of them taking 1 MiB at 100 ms from 0.9 s to 10.6 s. So a connection now takes a 256th, and only a sustained one a quarter. That upload takes 2.9 s.
 
-A connection is not refused once the budget is spent, since a port already limits their number. It keeps a window of 16 KiB, which is about 1.3 Mbit/s at 100 ms. That is the cost, and it falls on the peer that spent the budget, unless two have spent theirs.
+These are three runs each on three cores of a busy machine. The first three rows are from real daemons, with 70 idle connections. The rest are `BenchmarkUploads`, at 200 Mbit/s beside 300 connections that have fallen idle.
+
+| | before | after |
+|---|---|---|
+| peak memory with 1,000 stalled uploads, MiB | 959, 980, 982 | 254, 255, 254 |
+| an upload on a LAN, Mbit/s | 2,357, 2,435, 2,780 | 2,870, 2,658, 2,307 |
+| the same peer's upload beside its 1,000 stalled ones, Mbit/s | 1,900, 1,804, 1,774 | 1,385, 1,462, 1,480 |
+| 1 MiB at 100 ms, s | 0.89, 0.87, 0.90 | 0.99, 0.89, 0.99 |
+| 32 MiB at 100 ms, s | 2.9, 3.4, 3.6 | 2.7, 2.7, 2.7 |
+| 32 MiB at 600 ms, s | 12.6, 12.8, 12.7 | 13.8, 13.3, 12.7 |
+
+A connection is not refused once the budget is spent, since a port already limits their number. It keeps a window of 16 KiB, which is about 1.3 Mbit/s at 100 ms. An idle connection keeps what it was promised, so thousands of them can spend the budget too.
+That is the cost. It falls on the peer that spent its budget, unless two have spent theirs.
 
 ## Memory for a UDP flow
 

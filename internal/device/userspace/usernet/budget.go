@@ -12,8 +12,8 @@ const (
 	// peerBudget bounds the rest, for one direction of one address's connections. stackBudget does so for all addresses.
 	peerBudget, stackBudget = 128 << 20, 256 << 20
 	// A buffer grows to at most one part in so many of what the others have left, so that the first few cannot starve the rest.
-	// Almost any transfer earns tcpBuffer, and may then keep it while idle. One that has filled its window may take more.
-	usualShare, fillingShare = 64, 4
+	// Almost any transfer earns tcpBuffer, and may then keep it while idle. Only a sustained one may take the larger share.
+	usualShare, fillingShare = 256, 4
 )
 
 // A budget shares out the memory for one direction's buffers. See journal/userspace-tcp.md.

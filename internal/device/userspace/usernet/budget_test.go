@@ -15,7 +15,7 @@ import (
 // Each connection carries enough to earn large buffers both ways. Then neither end reads.
 func TestOnePeersStalledConnectionsStayWithinItsBudget(t *testing.T) {
 	t.Parallel()
-	const stalled, earning = 600, 64 << 10
+	const stalled, earning = 600, 2 * sustained
 	accepted := make(chan conn, stalled)
 	s := road{kbit: 10_000_000, queue: time.Minute}.open(t, 1, new(atomic.Int64), func(c net.Conn) {
 		_, _ = io.CopyN(io.Discard, c, earning)

@@ -15,6 +15,8 @@ import (
 const (
 	// reclaimEvery is how often a stack that is short looks for send buffers that have emptied.
 	reclaimEvery = 200 * time.Millisecond
+	// sustained is how much a connection must have carried to count as filling its path.
+	sustained = 128 << 10
 	// unknownRTT stands in after a handshake that was repeated with no timestamps.
 	unknownRTT = 200 * time.Millisecond
 )
@@ -34,10 +36,10 @@ type buffers struct {
 	// rtt is the handshake's round trip.
 	rtt time.Duration
 
-	// readMu guards the count of bytes that have been read since the round began. A round is rtt, or longPath if that is more.
-	readMu sync.Mutex
-	began  time.Time
-	read   int64
+	// readMu guards the counts of bytes that have been read since the round began, and in all. A round is rtt, or longPath if that is more.
+	readMu      sync.Mutex
+	began       time.Time
+	read, total int64
 
 	// writeMu is held during a Write.
 	writeMu sync.Mutex
@@ -70,7 +72,9 @@ func (c *buffers) haveRead(n int) {
 	inFlight := c.read * int64(c.rtt) / int64(round)
 	was := c.receive.size()
 	c.receiving.grow(&c.receive, min(16*c.read, tcpBuffer), usualShare)
-	c.receiving.grow(&c.receive, min(6*inFlight, 2*maxWindow), fillingShare)
+	if c.total += int64(n); c.total >= sustained {
+		c.receiving.grow(&c.receive, min(6*inFlight, 2*maxWindow), fillingShare)
+	}
 	if c.receive.size() > was {
 		c.endpoint.SocketOptions().SetReceiveBufferSize(c.receive.size(), true)
 	}
