@@ -110,7 +110,8 @@ func (s *Session) stands(n *chain.Node) bool {
 		return n.Voted(s.rules.Self) && !s.Ledger.TookBack(n, s.rules.Self) && !s.rules.Outdated(n)
 	}
 	// A rejection takes back even a vote that is yet to be cast, if the admin goes back along its queue for that.
-	return !s.Ledger.TookBack(n, s.rules.Self) && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
+	allowed := !s.Ledger.TookBack(n, s.rules.Self) && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
+	return allowed && !s.demotesARemoval(n)
 }
 
 // unapproved returns the changes that an entry makes, and that this admin may not sign.

@@ -49,6 +49,21 @@ func (s *Session) aheadOf(id wire.Hash) (ids []wire.Hash) {
 	return ids
 }
 
+// demotesARemoval reports whether an opener carries a change, and leaves out a removal ahead of it that this admin has voted for and still wants.
+// The rules allow that, since the order bites anyway. But its proposer may not have seen that the two could be saved.
+func (s *Session) demotesARemoval(n *chain.Node) bool {
+	if !n.Header.Opener() {
+		return false
+	}
+	return slices.ContainsFunc(s.leadingRemovals(), func(lead *named) bool {
+		if safety.Removed(n.Roster, lead.Remove...) || slices.Contains(n.Header.Drops, lead.id) || s.Disowned(lead.id) {
+			return false
+		}
+		behind := func(id wire.Hash) bool { return !s.held[id].removal && slices.Contains(s.aheadOf(id), lead.id) }
+		return slices.Contains(s.Signers(lead.id), s.rules.Self) && slices.ContainsFunc(n.IDs, behind)
+	})
+}
+
 // A haul is the removals that an opener carries.
 type haul struct {
 	base    *roster.Roster

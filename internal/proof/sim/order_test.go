@@ -6,6 +6,7 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 	for seed, cause := range map[uint64]string{
 		1008217004: "two voters passed a saved change that they had rejected",
 		8245254:    "the carried proposal of a removal was held back by its own queue",
+		9064001835: "an opener left out a removal that its proposer had once taken back",
 		8259208:    "a sole admin's approved change was in the way of a removal",
 		61001212:   "a voter asked for denials again after each word",
 		8239167:    "a reseat went to a device that had lost its disk",
