@@ -284,9 +284,10 @@ func (d *debate) follow(a *admin, s *signer.Session, goals []string, verdict boo
 	if len(obstacles) < len(named) {
 		d.fail(Lands, "the advice names one of %v, which no command knows", named)
 	}
-	if len(obstacles) > 0 {
-		d.answer(a, s, verdict, obstacles...)
-	} else {
+	for _, item := range obstacles {
+		d.answer(a, s, verdict || slices.Contains(d.plans.provedSaved, item.Hash()), item)
+	}
+	if len(obstacles) == 0 {
 		d.answer(a, s, true, items...)
 	}
 }
