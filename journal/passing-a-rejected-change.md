@@ -69,3 +69,27 @@ We had not foreseen the case in which the word would be false and the change wil
 | 4508313017 | [a ninth change in the way](bugs/advice-to-pass-eight-changes-ignores-a-ninth.md) | the advice |
 | 4508202423, 4508209853 | only a removed device had saved a rejected change | the simulated admins now hear of it, and approve it again |
 | 4508256461, 4508262933, 4508307722, 4508363284 | | They pass, but the rule has changed their histories, so they show nothing |
+| 9064001835 | [an opener left out a removal that a change rested on](bugs/opener-leaves-out-a-removal-that-a-change-rests-on.md). A fresh sweep found it | no tool that voted for the removal chooses that opener |
+
+## Sweeps
+
+These are fresh seeds of `TestSeeds`, with no excuse for a late change except a removal's. They ran as the code grew, on a busy machine, and reached 31,886 runs of the 100,000 that we wanted. The table leaves out those of earlier drafts of the planner.
+
+| seeds | runs | failed | words | roll calls |
+|---|---|---|---|---|
+| 63000000:63008000, only storms with rejections | 6,186 | 0 | 1,260 | 1,336 |
+| 64000000:64002000 | 3,850 | 9064001835, above | 294 | 365 |
+| 66000000:66002000 | 3,850 | 0 | 293 | 336 |
+| 4565000000:4565010000, landing | 10,000 | 0 | 2,461 | 5,035 |
+| 4566000000:4566004000, landing | 4,000 | 2 | 940 | 2,130 |
+| 4010000000:4010004000, landing in format 4 | 4,000 | 1 | 924 | 1,891 |
+
+In the three failed landing runs, the simulated admins went on rejecting a change that they had learnt was saved, and approving it again, by turns. They now keep it, and those seeds pass. No limit or check was changed.
+
+With the rule taken out (`A4-a-rejection-frees-no-voter`), seed 58 breaks `in-order`.
+
+## What it costs
+
+- A theft's removal is in force at once. But its entry, and so the new group secret, waits if the quorum that is present includes a voter in doubt. No roll call counts then, so it takes one more admin or the word.
+- A survey behind 400 rejected and 400 approved changes takes 81 ms (`BenchmarkASurveyBehindManyRejectedChanges`), and took 419 ms until each entry's lack was worked out once.
+- An admin's tool of 66a9f5b0 still passes its own vote on a rejection.

@@ -83,6 +83,8 @@ type outbox struct {
 	drained, synced uint64
 	promises        []promise // by seq
 	unsynced        unsynced
+	// unsyncedWords counts the batches of withdrawals that a restart could still lose.
+	unsyncedWords int
 }
 
 type promise struct {

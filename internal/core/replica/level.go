@@ -40,7 +40,7 @@ func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) []
 func (r *Replica) Aware(now clock.Time, keys []wire.Key, since time.Duration) []wire.Key {
 	r.begin(now)
 	defer r.finish()
-	return r.levelIf(keys, func(g levelling) bool { return g.aware && g.levelAt >= since })
+	return r.levelIf(keys, func(g levelling) bool { return g.aware && g.levelAt >= since && r.unsyncedWords == 0 })
 }
 
 // Lagging returns those of some members that Level has just waited for in vain, and that have not linked since.
@@ -92,6 +92,19 @@ func (h *holdings) wholeItem() item {
 // liveWithdrawals names the withdrawals that still take something back, which even a light device follows.
 func (h *holdings) liveWithdrawals() []item {
 	return lists.Filter(h.withdrawals, func(it item) bool { return among(h.outcomes.items, it) })
+}
+
+// rollCallItems returns what a direct answer shows of a summary that was cut to fit. To show a
+// withdrawal there is a promise never to count what it takes back, so none is shown until all are on disk.
+func (r *Replica) rollCallItems(items []item) []item {
+	cut := len(items) == directItems
+	switch {
+	case r.unsyncedWords > 0 && !cut:
+		return lists.Without(items, r.holdings().withdrawals)
+	case r.unsyncedWords == 0 && cut:
+		return with(items, r.holdings().wholeItem())
+	}
+	return items
 }
 
 // noteLevel follows a direct answer. A summary that was cut to fit shows only that both hold the same. That of a

@@ -117,6 +117,12 @@ func TestAMemberIsAwareOnlyOnceItHoldsTheWithdrawals(t *testing.T) {
 	if len(here.Level(here.time(), keys, 0)) == 0 {
 		t.Fatal("it has not answered")
 	}
+	there.full = true
 	m.link(here, there)
+	if m.run(10*time.Second, aware) || len(there.Ledger().Withdrawals()) == 0 {
+		t.Fatal("want the withdrawal held, and not shown while a restart would lose it")
+	}
+	there.full = false
+	there.sync()
 	m.await("it is aware", 10*time.Second, aware)
 }

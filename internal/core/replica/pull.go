@@ -216,8 +216,8 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 		r.holdings().packBeyond(&p, m.Holds.Items, proposals && m.Holds.Length <= r.length())
 	}
 	reply := answer{Objects: abridgeFor(r.ledger.Qualify(r.ledger.Legible(p.Bundle)), m.Holds.Items).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
-	if m.Direct && len(reply.Holds.Items) == directItems {
-		reply.Holds.Items = with(reply.Holds.Items, r.holdings().wholeItem())
+	if m.Direct {
+		reply.Holds.Items = r.rollCallItems(reply.Holds.Items)
 	}
 	if m.Direct && !r.mayBrief(from) {
 		reply.Holds.Items = with(reply.Holds.Items, unbriefedItem)

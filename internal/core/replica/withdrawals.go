@@ -14,6 +14,8 @@ import (
 // signature. They are rare, and each one that is late may cost somebody a device.
 func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
 	if words := r.pressing(news.Fresh.Withdrawals); len(words) > 0 {
+		r.unsyncedWords++
+		r.afterSync(func() { r.unsyncedWords-- })
 		body := Frame(KindWithdrawals, wire.Encode(words))
 		for _, l := range r.links {
 			if l.member && l.peer != from {

@@ -157,8 +157,10 @@ func signatures(item signer.Item) string {
 		return fmt.Sprintf("needs no approval; its entry has %d of %d votes", min(len(item.Voted), item.Needs), item.Needs)
 	}
 	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
-	if item.NeedsOnlyVotes() && !item.Ordered() {
-		line = fmt.Sprintf("approved, signed by %s; its entry has %d of %d votes", signed(item.Signed, item.Needs), min(len(item.Voted), item.Needs), item.Needs)
+	if item.NeedsOnlyVotes() && !item.Ordered() && len(item.Voted) >= item.Needs {
+		line = fmt.Sprintf("approved, signed by %s; its entry is not saved yet", signed(item.Signed, item.Needs))
+	} else if item.NeedsOnlyVotes() && !item.Ordered() {
+		line = fmt.Sprintf("approved, signed by %s; its entry has %d of %d votes", signed(item.Signed, item.Needs), len(item.Voted), item.Needs)
 	}
 	switch o := item.Order; {
 	case o != nil && o.Complete && !o.Decides && item.NeedsOnlyVotes():
