@@ -163,8 +163,8 @@ func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
 	}
 }
 
-// This is expected to fail. A key file's tool would hand the newer log back, but an approval page keeps only the record.
-func TestKnownIssueARecordAloneCannotGoOnFromALostLog(t *testing.T) {
+// This is a limit, and is why key files and approval pages keep a copy of the log beside the record.
+func TestLimitARecordAloneCannotGoOnFromALostLog(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	restored := w.mesh.Clone()
 	w.propose(1, w.mesh, roster.Change{Suffix: "lost.internal"})

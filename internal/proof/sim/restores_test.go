@@ -27,7 +27,7 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 	if *replay >= 0 {
 		from, to, trace = uint64(*replay), uint64(*replay)+1, os.Stdout
 	}
-	var seen atomic.Int64
+	var seen, failed atomic.Int64
 	t.Cleanup(func() {
 		if seen.Load() == 0 {
 			t.Error("there were no", event)
@@ -36,8 +36,12 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if failed.Load() >= int64(*failures) {
+				t.Skip("enough have failed")
+			}
 			r := run(seed, trace)
 			if seen.Add(int64(r.Seen[event])); r.Failure != nil {
+				failed.Add(1)
 				t.Errorf("seed %d: %v", seed, r.Failure)
 			}
 		})

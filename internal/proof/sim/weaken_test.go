@@ -57,12 +57,15 @@ func TestWeakened(t *testing.T) {
 				return
 			}
 			if scenarios == "restores" {
-				out := run("-run", "TestRestores", "-restores", "1000", "-failfast")
-				caught := regexp.MustCompile(`seed \d+: (` + strings.ReplaceAll(promises, ",", "|") + `) .*`).Find(out)
+				out := run("-run", "TestRestores", "-restores", "1000", "-failures", "1")
+				caught := regexp.MustCompile(`seed (\d+): (` + strings.ReplaceAll(promises, ",", "|") + `) .*`).FindSubmatch(out)
 				if caught == nil {
 					t.Fatalf("no storm of restores broke any of: %s\n%.600s", promises, out)
 				}
-				t.Logf("%s", caught)
+				t.Logf("%s", caught[0])
+				if r := runRestores(must(strconv.ParseUint(string(caught[1]), 10, 64)), nil); r.Failure != nil {
+					t.Errorf("that seed fails with the rule in force too: %v", r.Failure)
+				}
 				return
 			}
 			out := run("-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios)
