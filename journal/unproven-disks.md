@@ -60,6 +60,9 @@ Only a change with a nonce that the key drew afterwards is provably newer than e
 The review proposed that `recover` make that proposal itself. I did not build that. An undecided change holds up every approved one behind it, so each first use of a hardware key would have stalled
 scripts that approve by id. Instead every command of a marked key says what to do, and a page offers it as a card. A key that stays marked is safe, since it only costs a roll call.
 
+`recover` also used to wait until the other admins had signed at the voucher. It now waits for nobody, since that wait had no end beside a convict. The cost was measured by a tester (a model), on 12 random restores of real daemons
+in which a lost entry's holder was off. None forked. In 5 a recovered key signed a rival of its own lost vote, which froze the log until a pardon. So the runbook has such an admin go last.
+
 In a reseat each marked voter counts as one more liar. At first a convict with a mark counted twice, which stopped a reseat among three admins that had been safe.
 `--vouchers-destroyed` lifts that, and now needs its own roll call.
 

@@ -55,8 +55,11 @@ func awaitedWitnesses(set chain.VoucherSet) string {
 
 // advice says what more the admins can do, once any has answered.
 func (d doubts) advice() (warnings []string) {
+	if d.ledger.Frozen() {
+		warnings = []string{"the log is frozen, so the change that this voucher waits for must be the thaw; see 'qmesh pending'"}
+	}
 	if len(d.ahead) > 0 {
-		warnings = []string{"these admins have seen a newer log, so connect a device that holds it, or 'qmesh import' an export of it: " + d.names(d.ahead)}
+		warnings = append(warnings, "these admins have seen a newer log, so connect a device that holds it, or 'qmesh import' an export of it: "+d.names(d.ahead))
 	}
 	switch {
 	case len(d.came) == 0, len(d.absent()) == 0 && len(d.ahead) > 0:

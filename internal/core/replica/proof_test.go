@@ -464,6 +464,9 @@ func TestAConvictsAnswerRulesNothingOut(t *testing.T) {
 	if g.voteInTurn(fresh, g.time().Wall, admins[1:6]...); m.run(time.Minute, nil) || !asks() {
 		t.Fatal("it is proven, though the convict and the four absent admins may have saved an entry")
 	}
+	if !g.warns("must be the thaw") {
+		t.Errorf("it warns %q", g.VoucherWarnings(g.time()))
+	}
 	g.attendedBy(admins[5])
 	m.await("a sixth admin has shown that they did not", 10*time.Second, func() bool { return !asks() })
 }
