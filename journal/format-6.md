@@ -44,6 +44,8 @@ A route that was given up earlier is harder. If no gateway has any of its number
 
 The other failures were the test's own. It did not know that a /23 can pass to two /24s, that a removed gateway's networks can be edited, or that `route remove` of an untraced route is the admins' word. And in three of about 74,000 histories, an older format had already lost a subnet by a failed handover, and the admins were later shown the release of its numbers under another route. Reading found two more ways in which format 5 releases a subnet unasked: a concurrent change overrules a handover's second half, or the heir has no room for an alias. Format 6 keeps or closes the subnet in both.
 
+A model that did not write the test found two weak spots in it. For a subnet that an older format has lost, it takes the roster's own list of releases as true. And it judges by numbers, so guarding another clinic's subnet can hide a miss until that one is released.
+
 ## The keys that a phone dials
 
 A phone's record lists the key of the gateway that it was put behind, and then those of that gateway's heirs, up to eight. A pair passes on only those. Once its partner has answered, it deletes the rest from its disk.
