@@ -98,7 +98,7 @@ func TestALapseIsExplainedToEveryone(t *testing.T) {
 		return laptop.Try("sh", "-c", "setpriv --reuid=61002 --regid=61002 --clear-groups ./qmesh --state state "+args+" 2>&1")
 	}
 	laptop.Shell("chmod 755 .; cp " + fmt.Sprintf("/proc/%d/exe", laptop.Daemon.PID) + " qmesh")
-	if out, err := asNurse("status"); err != nil || out != "qmesh is running. This computer is a member of the mesh, and has a lease.\n" {
+	if out, err := asNurse("status"); err != nil || strings.TrimSpace(out) != "qmesh is running. This computer is a member of the mesh, and has a lease." {
 		t.Errorf("with nothing to explain, another user was told:\n%s", out)
 	}
 
