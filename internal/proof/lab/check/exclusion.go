@@ -262,7 +262,7 @@ func (w *world) judgeCutOff(d, key *device, claims []claim, v *Verdict) {
 }
 
 // enrolling returns when a new device had yet to accept its own admission, and so had no tunnel to cut.
-// That is no excuse if a packet or a connection of the key's got through to it meanwhile.
+// That is no excuse if it took a packet from the key meanwhile, or the key tried to connect to it.
 func (w *world) enrolling(d, key *device) periods {
 	if !d.Joining {
 		return nil
@@ -281,7 +281,7 @@ func (w *world) enrolling(d, key *device) periods {
 func (w *world) reachedBefore(d, from *device, t record.Time) bool {
 	probed := func(e *record.Event) bool { return e.Device == d.Name && e.Peer == from.Name && firstHeard(e) < t }
 	connected := func(e *record.Event) bool {
-		return e.Device == from.Name && e.Peer == d.Name && e.Transfer.Error == "" && e.At < t
+		return e.Device == from.Name && e.Peer == d.Name && e.Transfer.Began < t // even one that failed may have got through
 	}
 	return slices.ContainsFunc(w.events[record.Heard], probed) || slices.ContainsFunc(w.events[record.Transferred], connected)
 }

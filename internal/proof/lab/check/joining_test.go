@@ -36,6 +36,9 @@ func TestANewDeviceIsTimedOnceItCouldHaveATunnel(t *testing.T) {
 		"it took a stolen connection while it fetched": func(s *story) {
 			s.add(21, record.Transferred, "thief", record.Event{Peer: "new", Transfer: &record.Transfer{Began: at(20)}})
 		},
+		"a stolen connection that may have got through ended in an error, after the admission": func(s *story) {
+			s.add(50, record.Transferred, "thief", record.Event{Peer: "new", Transfer: &record.Transfer{Began: at(20), Error: "reset"}})
+		},
 		"it took a stolen packet long after": func(s *story) {
 			s.find(record.Accepted, "new").At = at(17)
 			s.probes(record.Heard, "thief", "new", 48, 48.1)

@@ -4,6 +4,7 @@ package swarm
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,7 +22,7 @@ const (
 	mostLate = 4 * lockstep.Slack
 )
 
-// checkPhases sees that each phase has a label of its own, and that each limit is for one of them.
+// checkPhases sees that each phase has a label of its own, and that each limit has something to judge.
 func checkPhases(plan *scenario.Plan) error {
 	labels := []string{firstPhase}
 	for _, s := range plan.Steps {
@@ -35,6 +36,19 @@ func checkPhases(plan *scenario.Plan) error {
 	}
 	if unknown := lists.Without(slices.Sorted(maps.Keys(plan.Swarm.Phases)), labels); len(unknown) > 0 {
 		return fmt.Errorf("'swarm' has limits for %.40q, which is neither %q nor the label of a sample step", unknown[0], firstPhase)
+	}
+	removing := map[string]bool{}
+	for _, s := range removals(plan) {
+		_, at := deciding(plan, s)
+		removing[labels[phaseAt(plan, at)]] = true
+	}
+	for _, label := range labels {
+		if limits := plan.Swarm.Phases[label]; !removing[label] && (limits.CutOff > 0 || limits.HubCopies > 0) {
+			return fmt.Errorf("the phase %.40q has no removal for its 'cut_off' or 'hub_copies'; one counts where its deciding approval falls", label)
+		}
+	}
+	if plan.Limits.CutOff > 0 && len(removing) == 0 {
+		return errors.New("the scenario has no removal for its 'cut_off'")
 	}
 	return nil
 }

@@ -177,12 +177,15 @@ func TestOnlyTheTimeAwayIsTakenOffAWait(t *testing.T) {
 
 func TestWhatASwarmCannotPlayIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"steps: [{do: lie, on: town1-gateway}]":                           "cannot play the step lie",
-		"steps: [{do: partition, on: ship, one_way: true}]":               "a partition cuts",
-		"steps: [{do: remove, on: ship-1, approvals: [{admin: admin1}]}]": "needs a quorum",
-		"steps: [{do: remove, on: ship-1}, {do: kill, on: desk2-1}]":      "desk2-1 cannot be killed",
-		"devices: [{on: ship-1, joining: true}]":                          "joining",
-		"swarm: {phases: {clam: {hub_kb: 1}}}":                            `limits for "clam"`,
+		"steps: [{do: lie, on: town1-gateway}]":                                                              "cannot play the step lie",
+		"steps: [{do: partition, on: ship, one_way: true}]":                                                  "a partition cuts",
+		"steps: [{do: remove, on: ship-1, approvals: [{admin: admin1}]}]":                                    "needs a quorum",
+		"steps: [{do: remove, on: ship-1}, {do: kill, on: desk2-1}]":                                         "desk2-1 cannot be killed",
+		"devices: [{on: ship-1, joining: true}]":                                                             "joining",
+		"swarm: {phases: {start: {cut_off: 1s}}}\nsteps: [{do: sample, label: a}, {do: remove, on: ship-1}]": "has no removal",
+		"swarm: {phases: {start: {hub_copies: 1}}}":                                                          "has no removal",
+		"limits: {cut_off: 1s}":                                                                              "has no removal",
+		"swarm: {phases: {clam: {hub_kb: 1}}}":                                                               `limits for "clam"`,
 	} {
 		if _, err := Run(t.Context(), planOf(t, smallMesh+text), Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gives %v", text, err)
