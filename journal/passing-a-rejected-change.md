@@ -37,6 +37,7 @@ Asking for denials and giving the word are rival plans. An opener that asks for 
 | first guess | what happened | the rule now |
 |---|---|---|
 | A voter with no word always asks | 13 storms stalled. Each command without the word undid the round of the last command with it | Nobody asks, or waits for denials, once a voter has passed the change on its word |
+| The others can see who has passed its own vote | In seed 1475 the devices had dropped that vote, which was taken back, and two admins undid each other's rounds again | An admin who took a vote back counts too, if its opener gives up asking |
 | A voter asks only about its own doubts | Two voters each opened terms that the other could not sign, 30 times over | It asks about everybody's |
 | Denials are useless when they take a whole quorum | Of nine, three had voted for one rejected change and three for another. No five could pass both, though six could deny each | It also asks if it can deny another change |
 | A new proposal shares the opener that asks | It held up an approved change of admins | It queues behind that opener |

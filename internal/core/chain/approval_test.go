@@ -129,6 +129,14 @@ func TestARetiredOrConvictedAdminsApprovalStopsCounting(t *testing.T) {
 	p.expect(other, 4, false)
 	d.take(records(p.org.Append(p.org.Change(roster.Change{DropAdmins: []wire.Key{p.org.Admins[4].Public()}}))))
 	p.expect(d, 4, false)
+
+	// Where too few others are left for a quorum, a device keeps the convict's approval, and still does not count it.
+	p.org = chaintest.New(chaintest.Spec{Admins: 3, K: 3, Format: chain.ApprovalFormat, Devices: chaintest.Clinics(4, 3)})
+	p.node = chaintest.Child(p.org.Head, addition(p.org, "new"))
+	p.id, d = p.node.IDs[0], p.device(laptop)
+	p.approve(d, 0, 1, 2)
+	d.take(records(p.org.Vote(chaintest.Child(p.org.Head, addition(p.org, "rival")).Entry, p.org.Admins[0])))
+	p.expect(d, 2, false)
 }
 
 // Otherwise a device that has missed a withdrawal would decide the change with no new signature to name that.

@@ -145,12 +145,24 @@ func (s *Session) helpsItsVoters(drop wire.Hash) bool {
 	if h == nil || !s.disowned()[drop] || !s.rules.InDoubt(h.Change, drop) {
 		return false
 	}
-	return !slices.ContainsFunc(s.Nodes, func(opener *chain.Node) bool {
-		passed := func(n *chain.Node) bool {
-			return slices.Contains(opener.Header.Lists, n.Hash) && slices.ContainsFunc(safety.Voters(n), opener.Voted)
+	return !slices.ContainsFunc(s.Nodes, func(opener *chain.Node) bool { return s.passesOnAWord(opener, h) })
+}
+
+// passesOnAWord reports whether one of a change's voters has signed an opener that leaves it out with no denials. A device may
+// drop a vote that is taken back, so an admin who has taken one back counts too, if the opener gives up asking for denials.
+func (b *board) passesOnAWord(opener *chain.Node, h *held) bool {
+	if slices.Contains(opener.IDs, h.id) || slices.Contains(opener.Header.Drops, h.id) || !b.binds(opener) {
+		return false
+	}
+	asked := func(hash wire.Hash) bool {
+		listed := b.Ledger.Node(hash)
+		return listed != nil && slices.Contains(listed.Header.Drops, h.id)
+	}
+	return slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+		voted := func(admin wire.Key) bool {
+			return n.Voted(admin) || b.Ledger.TookBack(n, admin) && slices.ContainsFunc(opener.Header.Lists, asked)
 		}
-		accounted := slices.Contains(opener.IDs, drop) || slices.Contains(opener.Header.Drops, drop)
-		return !accounted && s.binds(opener) && slices.ContainsFunc(h.holders, passed)
+		return slices.Contains(opener.Header.Lists, n.Hash) && slices.ContainsFunc(safety.Voters(opener), voted)
 	})
 }
 

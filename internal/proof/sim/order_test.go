@@ -10,6 +10,7 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 		8259208:    "a sole admin's approved change was in the way of a removal",
 		61001212:   "a voter asked for denials again after each word",
 		8239167:    "a reseat went to a device that had lost its disk",
+		1475:       "no device held the vote that an admin had passed on its word",
 		61002570:   "a rejected change was saved only at a device that lies",
 		4563003326: "an admin who could not sign a voter's opener went on waiting for denials",
 		4508202423: "a rejected change was saved only at a removed device",
