@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
@@ -47,13 +49,15 @@ func TestAGatewayBehindAFirewallIsNoHub(t *testing.T) {
 		w.link(d, hub)
 		w.wait(time.Minute)
 		w.every(time.Second, func() { other.tunnel(d, 100); d.tunnel(other, 100) })
-		for range 2 { // after a restart the firewall still lets in those that it did
+		for _, keepsCache := range []bool{true, false, true} { // after a restart the firewall still lets in those that it did
 			w.wait(2 * timing.FirewallMemory)
 			if hubs := hub.Surroundings().Hubs; len(hubs) != 1 || d.Stats().Open || other.routeTo(d).Kind != route.Direct {
 				t.Fatalf("there are %d hubs, the gateway is open: %v, and its tunnel is %v", len(hubs), d.Stats().Open, other.routeTo(d).Kind)
 			}
-			d.cfg.Saved = d.saved
-			w.wait(time.Second / 2)
+			if d.cfg.Saved = nil; keepsCache {
+				d.cfg.Saved = d.saved
+			}
+			w.wait(time.Second / 4)
 			d.restart()
 			other.send(d, packet.Handshakes, nil)
 		}
@@ -111,6 +115,21 @@ func TestAGatewayThatEveryoneHasContactedIsProvedByACallAfterALongSilence(t *tes
 		}
 		w.wait(10 * time.Minute)
 		other.send(d, packet.Handshakes, nil)
+		w.until("it is open", func() bool { return d.Stats().Open })
+	})
+}
+
+// What an outsider says of its address counts only if that is a member, and a newcomer knows of none.
+func TestANewcomerAsksForACallOnceItHoldsTheLog(t *testing.T) {
+	withoutEndpoint(t, true, func(t *testing.T, w *world, hub, d, other *device) {
+		v := &view.View{Self: d.key, Roster: roster.Empty()}
+		d.cfg.View = func() *view.View { return v }
+		d.restart()
+		w.link(other, hub)
+		w.link(d, hub)
+		w.wait(time.Second)
+		v = &view.View{Self: d.key, Roster: w.members}
+		d.ViewChanged(w.Now())
 		w.until("it is open", func() bool { return d.Stats().Open })
 	})
 }

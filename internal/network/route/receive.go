@@ -184,7 +184,7 @@ func (n *Node) receiveMessage(pkt packet.Packet, from peers.Path) {
 func (n *Node) follow(p *peers.Peer, from peers.Path, pkt *packet.Packet) {
 	byUDP := from.UDP() && !n.ranking.Shuns(p)
 	n.handshakes.Heard(p.Key, from.Hop, byUDP)
-	n.address.Heard(from)
+	n.address.Heard(p.Key, from, pkt.Channel == packet.Probes)
 	switch {
 	case byUDP:
 		p.HeardByUDP = n.ev.Now

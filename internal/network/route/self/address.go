@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/directory"
@@ -41,6 +42,8 @@ type Address struct {
 	// askedAt paces what an outsider can prompt.
 	askedAt time.Duration
 	called  proof
+	// callers are the members that were last asked for a call.
+	callers []wire.Key
 }
 
 // NewAddress returns that of a device that has just started, maybe for the first time.

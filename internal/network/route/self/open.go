@@ -48,9 +48,10 @@ func (a *Address) Sending() {
 	}
 }
 
-// Heard follows a message.
-func (a *Address) Heard(from peers.Path) {
-	if from.UDP() && !a.ev.Site.OnLink(from.Addr) && a.called.heard(a.ev.Now, from.Addr.Addr()) {
+// Heard follows a message from a key.
+func (a *Address) Heard(key wire.Key, from peers.Path, isProbe bool) {
+	askedFor := isProbe && slices.Contains(a.callers, key)
+	if from.UDP() && !a.ev.Site.OnLink(from.Addr) && a.called.heard(a.ev.Now, from.Addr.Addr(), askedFor) {
 		a.ev.Dir.SetCalled(a.called.proved)
 		a.ev.Review(0)
 	}
@@ -58,11 +59,17 @@ func (a *Address) Heard(from peers.Path) {
 
 // AskForCall is a chore. It asks a member by relays to probe this device, and sends nothing that would open a firewall to that member.
 func (a *Address) AskForCall() {
-	if wanted := !a.ev.Open && a.seenUntranslated() && a.ev.IsMember(); !wanted || !a.called.askDue(a.ev.Now) {
+	unseen := !a.WasSeen() && a.ev.Links.Border // as when it met its hubs before it held the log
+	switch {
+	case a.ev.Open, !a.ev.IsMember(), !unseen && !a.seenUntranslated(), !a.called.askDue(a.ev.Now):
+		return
+	case unseen:
+		a.AskOutside()
 		return
 	}
+	a.callers = a.possibleCallers()
 	request := probe.Message{Probe: probe.Probe{Punch: []netip.AddrPort{a.seen4}}}.Encode()
-	for _, key := range a.possibleCallers() {
+	for _, key := range a.callers {
 		if p := a.peers.Get(key); p != nil {
 			a.courier.Send(p, a.ev.Message(key, packet.Probes, request))
 		}
@@ -85,5 +92,8 @@ func (a *Address) possibleCallers() []wire.Key {
 		return key != ev.Key && !ev.Site.Near(key)
 	})
 	ev.Rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	if hubs := lists.Filter(keys, a.ways.IsHub); len(hubs) > 0 { // they can surely send a datagram, and need no relay of their own
+		keys = directory.AppendNew(hubs[:min(len(hubs), asked-1)], keys...)
+	}
 	return keys[:min(len(keys), asked)]
 }

@@ -21,9 +21,10 @@ type proof struct {
 	contacts map[netip.Addr]time.Duration
 	// complete is when any firewall has forgotten what was sent before contacts began.
 	complete time.Duration
-	// unused is set until the device has first sent anything, in this run or any other.
-	unused bool
-	asks   timing.Backoff
+	// unused is set until the device has first sent anything, as far as its disk knows. fresh is set if contacts began before that.
+	// The disk may have been lost, so until complete only the calls that it has asked for count. A member with a path to it makes none.
+	unused, fresh bool
+	asks          timing.Backoff
 }
 
 // newProof takes what was proved in the last run, unless this is the first.
@@ -48,9 +49,7 @@ func (p *proof) setAddrs(now time.Duration, own []netip.Addr) {
 
 func (p *proof) begin(now time.Duration) {
 	p.contacts, p.complete, p.asks = map[netip.Addr]time.Duration{}, now+timing.FirewallMemory, timing.Backoff{}
-	if p.unused {
-		p.complete = now
-	}
+	p.fresh = p.unused
 }
 
 // sent notes a datagram to a host.
@@ -65,17 +64,20 @@ func (p *proof) sent(now time.Duration, to netip.Addr) {
 }
 
 // mayAnswer reports whether a firewall might let a host's datagram in as an answer.
-func (p *proof) mayAnswer(now time.Duration, host netip.Addr) bool {
-	at, contacted := p.contacts[host]
-	return now < p.complete || contacted && now-at < timing.FirewallMemory
+func (p *proof) mayAnswer(now time.Duration, host netip.Addr, askedFor bool) bool {
+	if at, contacted := p.contacts[host]; contacted && now-at < timing.FirewallMemory {
+		return true
+	}
+	trusted := p.fresh && askedFor
+	return now < p.complete && !trusted
 }
 
 // heard notes an authenticated datagram from beyond the LAN, and reports whether it is the proof.
-func (p *proof) heard(now time.Duration, from netip.Addr) bool {
+func (p *proof) heard(now time.Duration, from netip.Addr, askedFor bool) bool {
 	if p.contacts == nil || !isPublic(from) {
 		return false
 	}
-	if p.mayAnswer(now, from) {
+	if p.mayAnswer(now, from, askedFor) {
 		p.sent(now, from) // an answer keeps a firewall open too
 		return false
 	}
@@ -85,7 +87,7 @@ func (p *proof) heard(now time.Duration, from netip.Addr) bool {
 
 // askDue reports whether it is time to ask some member for a call. Those grow rare, as there may well be a firewall.
 func (p *proof) askDue(now time.Duration) bool {
-	return p.contacts != nil && now >= p.complete && p.asks.Take(now, timing.AskForCall, timing.MemberIdle)
+	return p.contacts != nil && (p.fresh || now >= p.complete) && p.asks.Take(now, timing.AskForCall, timing.MemberIdle)
 }
 
 // at reports whether the device has been called while it had an address.
