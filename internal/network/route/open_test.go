@@ -133,3 +133,15 @@ func TestANewcomerAsksForACallOnceItHoldsTheLog(t *testing.T) {
 		w.until("it is open", func() bool { return d.Stats().Open })
 	})
 }
+
+func TestNobodyKnocksAtAServerThatHasOnlyBeenCalledByUDP(t *testing.T) {
+	withoutEndpoint(t, false, func(t *testing.T, w *world, hub, d, other *device) {
+		w.link(other, hub)
+		w.link(d, hub)
+		w.until("it is a server", func() bool { return slices.Contains(hub.Surroundings().Servers, d.key) })
+		hub.Knock(w.Now(), d.key, packet.Urgent, nil)
+		if dials := hub.Flush().Dials; len(dials) > 0 {
+			t.Errorf("the hub dials %v", dials)
+		}
+	})
+}

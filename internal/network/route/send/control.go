@@ -134,6 +134,10 @@ func (c *Courier) Try(p *peers.Peer, message packet.Packet, wide bool) {
 
 // Knock is like a wide Try, but goes by TCP alone. At a port that does not answer, it costs a single packet.
 func (c *Courier) Knock(p *peers.Peer, message packet.Packet) {
+	// A server with no endpoint is known only to take UDP, and every device may be looking for it.
+	if !c.ev.View.IsVoucher(p.Key) && len(c.ev.Dir.Endpoints(p.Key)) == 0 {
+		return
+	}
 	rtt := time.Duration(max(p.RTT, c.timeouts.FarRTT()))
 	for _, r := range c.dialer.Dial(p, &message, min(max(timing.Knock, rtt*4/3), timing.Dial)) {
 		c.sender.Write(p, r.Hop, message)
