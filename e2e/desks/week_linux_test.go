@@ -199,7 +199,9 @@ func (w *week) replaceGateway(c *weekClinic) {
 	w.Forget(old)
 	old.Daemon.Stop(os.Kill)
 	old.Shell("ip link del eth1")
-	w.Gateway.Await("a warning", func(s api.Status) bool { return rig.HasWarning(s, "clinic3: degraded (a gateway is not answering)") })
+	w.Gateway.Await("a warning", func(s api.Status) bool {
+		return rig.HasWarning(s, "clinic3: degraded (clinic3-gateway is not answering)")
+	})
 	w.reachesRecords(c.laptop.Host)
 
 	spare, request := w.unbox(c, c.name+"-spare", 2, func(d *ns.Device) {
