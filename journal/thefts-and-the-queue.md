@@ -36,12 +36,12 @@ So each tool now deals with the removals before it looks at the rest.
 
 | behind 1,000 changes | to the theft |
 |---|---|
-| `pending` shows it | 0.9 s |
-| `approve --all` asks, and has signed | 0.9 s and 1.1 s |
+| `pending` shows it | 0.9 to 1.2 s |
+| `approve --all` asks, and has signed | 0.9 to 1.5 s, and 1.0 to 2.0 s |
 | a desk that has just started lays its card | 0.9 s |
 | a running desk does (`BenchmarkTheftAtARunningDesk`). Its page asks once a second | 0.24 s |
 
-Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
+So the commands miss the target of 1 s in their worse runs. Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
 Five agents that share those three cores took 12 s longer to cut a device off behind that queue, and 6 s longer once they read it only when it changed. They were not timed on machines of their own.
 
 ## A stalled request

@@ -134,6 +134,7 @@ func everydayCommands(b *testing.B, org *chaintest.Org) {
 
 // BenchmarkTheftBehindAQueue times the commands among 9,800 devices and 140 pairs, with a removal at the end of a queue of chores.
 // Its theft-ms is how long each takes to show the removal, or for "approve" to have signed it. The target is 1,000 behind 1,000 changes.
+// Run it with -benchtime 1x and no -count, since a second "approve" has no removal left to sign.
 func BenchmarkTheftBehindAQueue(b *testing.B) {
 	org := chaintest.Paired(140, 70, chaintest.HomeLAN)
 	for _, length := range []int{125, 250, 500, 1000} {
