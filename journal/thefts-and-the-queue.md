@@ -51,5 +51,5 @@ A delegate's request lives in memory for 15 minutes, and only agents look at it.
 - Listing open requests in each tool needs new code in `pending`, the gauges, the webhooks and the page, and a way to dismiss one. The removal would vanish after 15 minutes, or at a restart, before an admin wakes.
 - **A report** is stored, repeated, shown everywhere and can be dismissed, and the previous release understands it. So the device at which the removal was asked for files one after 15 s. It is the daemon that does so, since the command may be interrupted. An agent's device follows after 30 to 60 s, if no report names the request.
 
-A device may have five reports open. Stalled removals use three, and the others take their turns from memory, so a restart loses those.
-Filing at once would have lost none, but would wake the admins for every leaver.
+A device may have five reports open. Stalled removals use three, and the others take their turns. Filing at once would wake the admins for every leaver.
+At first the waiting ones were only in memory, and a dismissed report stood for every later asking of the same request. A tester (a model) found both. They are now stored, and each asking counts the reports from before it.

@@ -66,6 +66,7 @@ func (a *attention) resume(shelf notify.Shelf, command bool) error {
 		a.forLater = shelf
 		return nil
 	}
+	a.stalls.resume(shelf)
 	if len(a.notifiers) > 0 {
 		if err := notify.Resume(a.notifiers, shelf); err != nil {
 			return err
@@ -92,6 +93,7 @@ func (d *Daemon) attend() {
 	if len(d.attention.notifiers) > 0 {
 		go d.sendDigests(ctx)
 	}
+	d.watchStalls()
 	var last survey
 	since := map[string]time.Time{}
 	for wait.For(ctx, gatherFor) == nil {

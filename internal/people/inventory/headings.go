@@ -43,7 +43,7 @@ var kinds = []kind{
 	{
 		expires,
 		[]string{"expires", "expire", "expiry", "expiration", "expireson", "expiresat", "expirydate", "expirationdate", "accessexpires", "accessends", "accessuntil"},
-		regexp.MustCompile(`expir|\bexp\b|until|\bend(s|ing| date| of|$)|valid (to|till|thr)|last day|leav`),
+		regexp.MustCompile(`expir|\bexp\b|until|\bend(s|ing| ?date| of|$)|valid ?(to|till)|\bthr(u|ough)|last ?day|leav|terminat|departure|deadline|finish|duration|\bttl\b|^to date`),
 	},
 	{via, []string{"via"}, nil},
 	{voucher, []string{"voucher"}, nil},
@@ -54,7 +54,11 @@ var kinds = []kind{
 // remark is a note in brackets that says only how to fill a column in. Any other, such as "(old)", may change what it means.
 var remark = regexp.MustCompile(`(?i)[(\[][^(\[]*(yy|utc|optional|required|if any|yes)[^(\[]*[)\]]`)
 
+// hump is where a word starts in a heading such as ContractEnd.
+var hump = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+
 func words(heading string) []string {
+	heading = hump.ReplaceAllString(heading, "$1 $2")
 	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 

@@ -123,6 +123,7 @@ func TestAHeadingIsReadRefusedOrClearlyAnother(t *testing.T) {
 	}
 	for heading, meant := range map[string]column{
 		"Valid until": expires, "End date": expires, "Contract end": expires, "Exipres": expires, "Warranty expiry": expires, "Last day": expires,
+		"EndDate": expires, "ContractEnd": expires, "VALIDTO": expires, "LastDay": expires, "Termination date": expires, "Good thru": expires,
 		"Owner email": owner, "Network (old)": networks, "Nettwork": networks, "Home network": networks, "Replacement for": replace, "Vouchers": voucher,
 	} {
 		if _, err := Parse("request," + heading + "\nr,x\n"); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), heading) {
@@ -132,7 +133,7 @@ func TestAHeadingIsReadRefusedOrClearlyAnother(t *testing.T) {
 			t.Errorf("beside %q, %q gives %+v, %v", meant, heading, table, err)
 		}
 	}
-	if table, err := Parse("request,Asset tag,End user,Serial,Model name,Vendor,Date\nr\n"); err != nil || len(table.Ignored) != 6 {
+	if table, err := Parse("request,Asset tag,End user,Serial,Model name,Vendor,Date,Department\nr\n"); err != nil || len(table.Ignored) != 7 {
 		t.Errorf("other columns give %+v, %v", table, err)
 	}
 }
