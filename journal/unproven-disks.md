@@ -81,6 +81,7 @@ Random restores seldom hide every holder of an entry, so one act now does that o
 | the margin of witnesses, or the pin | 0. Scripted tests in `replica` fork without each |
 
 It also found [a fork that the model could not](bugs/proven-voucher-seals-a-later-rival.md), because the model has one moment and no afterwards.
+Of 4,000 fresh storms, one then failed, seed 101452. The storm itself was wrong: it restored every disk that held an entry, which no rule survives. It now checks for a holder at the moment of the restore.
 
 ## Wrong guesses
 

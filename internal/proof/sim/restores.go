@@ -55,8 +55,10 @@ func (w *world) loseAnEntry() {
 	if !w.changeAtOneOf(chosen) || !w.waitFor(5*time.Second, func() bool { return len(w.oracle.chain) > before && w.logSurvives() }) {
 		return
 	}
+	if w.wait(10 * w.Latency); !w.logSurvives() { // the vouchers may have sealed more meanwhile
+		return
+	}
 	w.seen["entries lost in a restore"]++
-	w.wait(10 * w.Latency)
 	w.net.split(filter(w.nodes, func(n *node) bool { return !slices.Contains(chosen, n) && n.honest() && w.holdsTheLog(n) }), false)
 	for _, n := range filter(liars, (*node).up) { // they hide the entry too
 		w.crashOne(n)
