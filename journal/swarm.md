@@ -51,8 +51,10 @@ These are single runs, on six cores that other work shared. That inflates a hub'
 The run used 850 s of processor and 15.6 GiB. An earlier one counted 89,400 messages and 23.4 MB in the start, so the limits in CI lie about a third above these.
 Entries trail orders by far: after the hubs failed, 43 devices had not accepted the entry 16 s later. That is not traced.
 
-That earlier run also removed 300 devices, and one more a second later. The theft took 5.8 s, and two devices had not barred the 300 after 16 s.
-It had the fault with the kernel's stamps, so take it only as a sign. `health-system-leavers` plays that case.
+CI's run, on 32 busy cores, took 91 s in place of 299 s and gave nearly the same figures: 88,000 messages in the start, 2,364 copies, and cut-offs of 1.10 and 1.36 s.
+
+`health-system-leavers` removes 300 devices, and one more a second later. The theft took 3.7 s, against a target of 1 s, and the 300 took 8.1 s.
+Before the kernel's stamps were mended, a similar run, in which two hubs had also died, gave 5.8 s and over 16 s.
 
 **All 100,000 have not been played.** `health-system` was given 44 GiB, and used that up after 1.7 s, with about 85% of the devices started. That took 4,800 s of processor.
 By arithmetic, the packs need 55 to 70 GiB. That leaves about 350 MiB for each of 140 hubs on a machine of 128 GiB, and real hubs have peaked at twice that.
