@@ -74,7 +74,7 @@ We had not foreseen the case in which the word would be false and the change wil
 
 ## Sweeps
 
-These are fresh seeds of `TestSeeds`, with no excuse for a late change except a removal's. They ran as the code grew, on a busy machine, and reached 31,886 runs of the 100,000 that we wanted. The table leaves out those of earlier drafts of the planner.
+These are fresh seeds of `TestSeeds`, with no excuse for a late change except a removal's. They reached 84,591 runs of the 100,000 that we wanted. The last three rows, 52,705 runs, are of the final rules, and the others ran as the code grew. The table leaves out those of earlier drafts of the planner.
 
 | seeds | runs | failed | words | roll calls |
 |---|---|---|---|---|
@@ -84,8 +84,11 @@ These are fresh seeds of `TestSeeds`, with no excuse for a late change except a 
 | 4565000000:4565010000, landing | 10,000 | 0 | 2,461 | 5,035 |
 | 4566000000:4566004000, landing | 4,000 | 2 | 940 | 2,130 |
 | 4010000000:4010004000, landing in format 4 | 4,000 | 1 | 924 | 1,891 |
+| 4570000000:4570004000, landing | 4,000 | 0 | 1,012 | 2,109 |
+| 4571000000:4571036000, landing | 36,000 | [one, still open](bugs/newcomer-holds-other-votes-on-an-entry-that-lost.md) | 9,324 | 18,040 |
+| 68000000:68006600 | 12,705 | 0 | 1,067 | 1,198 |
 
-In the three failed landing runs, the simulated admins went on rejecting a change that they had learnt was saved, and approving it again, by turns. They now keep it, and those seeds pass. No limit or check was changed.
+In the first three failed landing runs, the simulated admins went on rejecting a change that they had learnt was saved, and approving it again, by turns. They now keep it, and those seeds pass. No limit or check was changed.
 
 With the rule taken out (`A4-a-rejection-frees-no-voter`), seed 58 breaks `in-order`.
 
