@@ -103,12 +103,7 @@ func (db *DB) openFile() error {
 
 func (db *DB) load(patience time.Duration) error {
 	f, j := db.file.opened, &db.journal
-	err := tryLock(f)
-	for ; errors.Is(err, ErrBusy) && patience > 0; patience -= lockPause {
-		time.Sleep(lockPause)
-		err = tryLock(f)
-	}
-	if err != nil {
+	if err := awaitLock(f, patience); err != nil {
 		return err
 	}
 	info, err := f.Stat()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -97,10 +98,20 @@ func (d pairingDir) dropBrowser() error {
 }
 
 // invitation returns the secret for the link, or nothing if a browser is admitted.
-func (d pairingDir) invitation() (string, error) {
+// The installer and the service may ask at once, so they take turns.
+func (d pairingDir) invitation() (secret string, err error) {
 	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) && !d.restored() {
 		return "", err
 	}
+	err = store.Exclusively(d.file(invitationFile+".lock"), time.Minute, func() (err error) {
+		secret, err = d.invite()
+		return err
+	})
+	return secret, err
+}
+
+// invite makes a secret, unless there is one that no backup has brought back.
+func (d pairingDir) invite() (string, error) {
 	if secret, err := os.ReadFile(d.file(invitationFile)); err == nil && d.original(invitationFile) {
 		return string(secret), nil
 	}
