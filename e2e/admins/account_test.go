@@ -63,7 +63,10 @@ func TestEveryAccountNamesWhoSignedAndWhoWithdrew(t *testing.T) {
 		id := c.as(6, desk, "remove", device, "--reason", "mistaken")
 		c.each([]int{7, 8, 9}, desk, "approve", id)
 		c.each([]int{6, 7, 8, 9}, desk, "reject", id)
-		c.as(1, desk, "reject", c.as(1, desk, "edit", "clinic1-2", "--tag", device))
+		edit := c.as(1, desk, "edit", "clinic1-2", "--tag", device)
+		c.Wait("a whole roll call frees admin1 to pass its edit", rig.AdminPatience, func() bool { // the gateway may only just have restarted
+			return strings.Contains(c.TrySign("admin1", desk, "reject", edit).Stderr, "Every device has heard")
+		})
 		c.each([]int{1, 2, 3, 4}, desk, "remove", device, "--reason", "stolen")
 		order := c.pending(desk).Waiting[0].Order
 		c.same("pending", []any{order.Signed, order.Withdrew}, "[[admin1 admin2 admin3 admin4] ["+withdrew+"]]")
