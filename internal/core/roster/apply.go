@@ -78,6 +78,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	c := d.spend(written)
 	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
 	defer d.watchSubnets(c)()
+	d.checkHubs(c)
 	asked := c
 	c = d.withoutUnlisted(d.merge(c))
 	defer d.reportUnlike(d.pairs, c)
@@ -105,6 +106,7 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	}
 	d.takeBack(handed)
 	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
+	d.changeHubs(c)
 	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))
 	for _, desk := range c.Desks {
 		d.report("desk", d.addDesk(desk))

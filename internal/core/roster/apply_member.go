@@ -150,6 +150,9 @@ func (d *draft) remove(key wire.Key) error {
 		}
 	}
 	d.bar(gone)
+	if _, listed := d.Hub(key); listed {
+		d.dropHubs(key)
+	}
 	if d.authority.IsVoucher(key) {
 		return d.setVouchers(amend(d.authority.Vouchers, []wire.Key{key}, nil))
 	}

@@ -94,6 +94,9 @@ type Change struct {
 	KeepOpen []uint64 `cbor:"140,keyasint,omitempty" json:",omitempty"`
 	// Releases logs what a quorum has rejected, since the rejections of DropAdmins retire with them. It needs format 5.
 	Releases []Release `cbor:"141,keyasint,omitempty" json:",omitempty"`
+	// DropHubs takes devices off the list of hubs, and AddHubs lists some in place of any listing that they have. They need format 6.
+	DropHubs []wire.Key `cbor:"160,keyasint,omitempty" json:",omitempty"`
+	AddHubs  []Hub      `cbor:"161,keyasint,omitempty" json:",omitempty"`
 }
 
 // IsCancellation reports whether the change cancels another, and does nothing else.
@@ -178,7 +181,7 @@ func (c *Change) ShownReason() string { return fmt.Sprintf("%.*s", MaxReason, c.
 
 // Names returns the devices that must be members for c to do as it says.
 func (c *Change) Names() []wire.Key {
-	keys := slices.Clone(c.AddVouchers)
+	keys := slices.Concat(c.AddVouchers, HubKeys(c.AddHubs))
 	for _, e := range c.Edit {
 		keys = append(keys, e.Key, e.Via)
 		if e.Standby != nil {
@@ -193,7 +196,7 @@ func (c *Change) Names() []wire.Key {
 
 // Concerns returns every device that c names, in any of its parts.
 func (c *Change) Concerns() []wire.Key {
-	keys := slices.Concat(c.Names(), c.Subjects(), c.DropVouchers)
+	keys := slices.Concat(c.Names(), c.Subjects(), c.DropVouchers, c.DropHubs)
 	for _, e := range c.Networks {
 		rules := slices.Concat(e.Allow, e.Revoke)
 		if e.Rules != nil {

@@ -180,9 +180,13 @@ func (r *Roster) claims(c *Change) map[subject]bool {
 	for _, key := range c.Revoked() {
 		claim(true, "delegate", key)
 	}
-	for _, key := range c.AddVouchers {
+	for _, key := range slices.Concat(c.AddVouchers, HubKeys(c.AddHubs)) {
 		claim(false, "device", key)
 	}
+	for _, key := range slices.Concat(c.DropHubs, HubKeys(c.AddHubs)) {
+		claim(true, "hub", key)
+	}
+	only(len(c.AddHubs) > 0, 2*len(r.Hubs()) > MaxHubs, "room for hubs")
 	only(len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil, true, "vouchers")
 	only(len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil, true, "admins")
 	only(c.Lease != 0, true, "lease")

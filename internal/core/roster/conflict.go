@@ -85,14 +85,15 @@ func (r *Roster) Difference(c Change) Change {
 	return c
 }
 
-// SameAccess reports whether two rosters have the same members, rules, admins, vouchers
+// SameAccess reports whether two rosters have the same members, rules, admins, vouchers, hubs
 // and settings. It ignores addresses, the group secret and the order of lists.
 func SameAccess(a, b *Roster) bool {
 	x, y := a.Authority(), b.Authority()
 	sameAuthority := slices.Equal(x.Admins, y.Admins) && slices.Equal(x.Vouchers, y.Vouchers) &&
 		[...]int{x.WantK, x.WantM} == [...]int{y.WantK, y.WantM} && x.Lease == y.Lease
 	sameSettings := a.Suffix() == b.Suffix() && slices.Equal(a.Panel(), b.Panel()) && a.Quarantine().Compare(b.Quarantine()) == 0
-	return sameAuthority && sameSettings && a.Len() == b.Len() && a.grantsAll(b) && b.grantsAll(a)
+	sameMembers := a.Len() == b.Len() && a.grantsAll(b) && b.grantsAll(a)
+	return sameAuthority && sameSettings && sameMembers && slices.EqualFunc(a.Hubs(), b.Hubs(), Hub.Equal)
 }
 
 func (r *Roster) grantsAll(o *Roster) bool {

@@ -119,6 +119,7 @@ func (d *draft) merge(c *Change) *Change {
 	}
 	m.authority(&rest)
 	m.delegation(&rest)
+	m.hubs(&rest)
 	if precedent.items() > 0 {
 		precedent.Nonce, precedent.Follows = UndoNonce(written.ID()), c.Follows
 		precedent.Revives, precedent.FirstLogged = c.Revives, c.FirstLogged
@@ -169,6 +170,7 @@ func precedentOf(c *Change, exact bool) *Change {
 	p := &Change{
 		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix, Quarantine: c.Quarantine,
 		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins, Revoke: c.Revoked(),
+		DropHubs: amend(c.DropHubs, HubKeys(c.listings()), nil), AddHubs: c.listings(),
 	}
 	if exact && c.Panel != nil && len(*c.Panel) <= MaxPanel {
 		p.Panel = c.Panel
@@ -202,6 +204,7 @@ func (e *MemberEdit) empty() bool { return len(e.Join)+len(e.Tag)+len(e.AddRoute
 // items measures a precedent.
 func (c *Change) items() int {
 	n := len(c.Follows) + len(c.Revives) + len(c.DropVouchers) + len(c.DropAdmins) + len(c.Revoke) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil, c.Panel != nil)
+	n += c.hubItems()
 	for i := range c.Edit {
 		n += c.Edit[i].items()
 	}

@@ -14,6 +14,7 @@ func (c *Change) Missing(absent map[wire.Key]bool) Change {
 		return part
 	}
 	part.AddVouchers = lists.Filter(c.AddVouchers, func(key wire.Key) bool { return absent[key] })
+	part.AddHubs = lists.Filter(c.AddHubs, func(h Hub) bool { return absent[h.Key] })
 	if part.Add = lists.Filter(c.Add, func(m Member) bool { return absent[m.Via] }); len(part.Add) > 0 {
 		part.Replaces, part.Replacements = c.Replaces, c.Replacements
 	}
@@ -29,7 +30,7 @@ func (c *Change) Missing(absent map[wire.Key]bool) Change {
 }
 
 // Yielding returns what is left of a Missing part beside a change that was made after it: nothing on
-// a device which that adds afresh, and nothing on a network, tag, route, gateway, end or voucher that it names.
+// a device which that adds afresh, and nothing on a network, tag, route, gateway, end, voucher or hub that it names.
 // The edit of a device that it replaces passes to the successor, less what that is given.
 func (c *Change) Yielding(later *Change) Change {
 	afresh, heirs := map[wire.Key]bool{}, map[wire.Key][]Member{}
@@ -41,6 +42,8 @@ func (c *Change) Yielding(later *Change) Change {
 	rest.AddVouchers = lists.Filter(c.AddVouchers, func(key wire.Key) bool {
 		return !afresh[key] && !slices.Contains(later.AddVouchers, key) && !slices.Contains(later.DropVouchers, key)
 	})
+	relisted := lists.Set(slices.Concat(later.DropHubs, HubKeys(later.AddHubs)))
+	rest.AddHubs = lists.Filter(c.AddHubs, func(h Hub) bool { return !afresh[h.Key] && !relisted[h.Key] })
 	rest.Edit = nil
 	for _, e := range c.Edit {
 		dropped := afresh[e.Key]

@@ -36,9 +36,10 @@ func (q Quarantine) Compare(o Quarantine) int {
 // Quarantine returns what the quorum has allowed.
 func (r *Roster) Quarantine() Quarantine { return r.settings.Quarantine }
 
-// IsGateway reports whether other devices depend on a member: it is a voucher or a standby, or has phones or routes.
+// IsGateway reports whether other devices depend on a member: it is a voucher, a listed hub or a standby, or has phones or routes.
 func (r *Roster) IsGateway(m *Member) bool {
-	return r.Authority().IsVoucher(m.Key) || m.IsStandby() || len(m.Routes)+len(r.Phones(m.Key)) > 0
+	_, hub := r.Hub(m.Key)
+	return hub || r.Authority().IsVoucher(m.Key) || m.IsStandby() || len(m.Routes)+len(r.Phones(m.Key)) > 0
 }
 
 // MaySuspend reports whether the quarantine applies to a key. It never does to a gateway.

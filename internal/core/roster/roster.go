@@ -61,6 +61,8 @@ type settings struct {
 	// FirstSubnets holds the route that each id had when the switch to SubnetFormat gave it out.
 	FirstSubnets   []Route `cbor:"152,keyasint,omitempty"`
 	ReleasedRoutes []Route `cbor:"153,keyasint,omitempty"`
+
+	Hubs []Hub `cbor:"160,keyasint,omitempty"` // sorted by key
 }
 
 // ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.

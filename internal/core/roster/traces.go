@@ -36,6 +36,7 @@ var (
 	quarantineTopic           = kindTopic("quarantine")
 	panelTopic                = kindTopic("panel")
 	delegateTopic             = kindTopic("delegate")
+	hubTopic                  = kindTopic("hub")
 )
 
 func networkTopic(name string) topic { return kindTopic("network", name) }
@@ -66,7 +67,8 @@ func traceOf(p *Change) []byte {
 		add(e.Expires != 0, expiryTopic)
 		add(e.Owner != nil, ownerTopic)
 	}
-	for kind, keys := range map[topic][]wire.Key{voucherTopic: p.DropVouchers, adminTopic: p.DropAdmins, delegateTopic: p.Revoke} {
+	hubs := slices.Concat(p.DropHubs, HubKeys(p.AddHubs))
+	for kind, keys := range map[topic][]wire.Key{voucherTopic: p.DropVouchers, adminTopic: p.DropAdmins, delegateTopic: p.Revoke, hubTopic: hubs} {
 		for _, key := range keys {
 			add(true, kind, keyTopic(key))
 		}

@@ -169,11 +169,12 @@ func (s scope) change(c *Change) error {
 // device judges a member, or what a removed device had.
 func (s scope) device(key wire.Key) (Place, error) {
 	p, known := s.r.Place(key)
+	_, hub := s.r.Hub(key)
 	name := s.r.Label(key)
 	switch {
 	case !known || p.Successor != wire.Key{}:
 		return p, fmt.Errorf("%s is no member, and has no place to take", name)
-	case p.Voucher, p.StandsBy != wire.Key{}, p.Promoted != wire.Key{}, len(p.Routes)+len(s.r.Phones(key)) > 0:
+	case hub, p.Voucher, p.StandsBy != wire.Key{}, p.Promoted != wire.Key{}, len(p.Routes)+len(s.r.Phones(key)) > 0:
 		return p, fmt.Errorf("%s is a gateway", name)
 	}
 	return p, s.holds(name, p.Tags, p.Networks)

@@ -216,6 +216,7 @@ func TestEveryStepOutsideADelegationIsRefused(t *testing.T) {
 			with(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3", Open: true}}}), with(roster.Change{Quarantine: &roster.Quarantine{}}),
 			with(chaintest.Delegate(roster.MaxUses, h.time().AddDate(9, 0, 0))), with(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}),
 			with(roster.Change{Secret: &secret.Envelope{}}), with(roster.Change{Close: true}), with(roster.Change{Seat: true}), with(roster.Change{Reseat: true}),
+			with(roster.Change{AddHubs: []roster.Hub{{Key: key("laptop"), Endpoints: []string{"a:1"}, Weight: 1}}}), with(roster.Change{DropHubs: []wire.Key{key("voucher")}}),
 			with(roster.Change{Cancels: wire.Hash{1}}), with(roster.Change{Follows: []wire.Hash{{1}}}), with(roster.Change{Desks: []roster.Desk{{}}}),
 		},
 	}

@@ -111,6 +111,7 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 		d.edit(edit)
 	}
 	d.authority(c)
+	d.hubs(c)
 	d.delegation(c)
 	if q := c.Quarantine; q != nil && q.On() {
 		d.say("let the signatures of %d of the admins suspend a device tagged %s while its removal waits, at most %d at once for each admin",

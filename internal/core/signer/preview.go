@@ -45,6 +45,7 @@ func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lin
 	p.redials(c.Edit)
 	p.newNetworks(c)
 	p.subnets()
+	p.hubs(c)
 	if a := after.Authority(); c.TouchesAdmins() && !judges.SameAdmins(r.Authority()) {
 		p.say("in one entry with the other changes of admins, a change then needs %d of %d", a.K, len(a.Admins))
 	}

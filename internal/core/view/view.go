@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -124,6 +125,19 @@ func (v *View) Known(key wire.Key) bool {
 func (v *View) IsVoucher(key wire.Key) bool {
 	_, ok := v.Member(key)
 	return ok && v.Roster.Authority().IsVoucher(key)
+}
+
+// Hubs returns the listed hubs that are vouchers now, sorted by key. The caller must not change them.
+// With none, as before format 6, the hubs are known only by their own records.
+func (v *View) Hubs() []roster.Hub {
+	serves := func(h roster.Hub) bool {
+		_, barred := v.Barred[h.Key]
+		return !barred && v.Roster.Authority().IsVoucher(h.Key)
+	}
+	if all := v.Roster.Hubs(); lists.Every(all, serves) {
+		return all
+	}
+	return lists.Filter(v.Roster.Hubs(), serves)
 }
 
 // Settled reports whether the device has tried to sync since it last started or

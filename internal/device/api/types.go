@@ -196,6 +196,9 @@ type Device struct {
 type Endpoints struct {
 	Announced []string         `json:"announced"`
 	Own       []netip.AddrPort `json:"own"`
+	// Hub means that the device's record says that anyone can reach it. UplinkKbits is the rate that it gives there, if any.
+	Hub         bool   `json:"hub,omitempty"`
+	UplinkKbits uint32 `json:"uplink_kbits,omitempty"`
 }
 
 // An Alias gives the range by which the whole mesh knows a routed subnet.

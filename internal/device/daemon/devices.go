@@ -107,6 +107,8 @@ func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoint
 	case err != nil:
 	case d.mux != nil:
 		found.Announced, found.Own = d.mux.AddressesOf(m.Key)
+		around := d.mux.Surroundings()
+		found.Hub, found.UplinkKbits = slices.Contains(around.Hubs, m.Key), uint32(around.Uplinks[m.Key])
 	case m.Key == v.Self:
 		found.Announced, err = d.endpoints(), api.ErrNotRunning // only a running one knows its own
 	default:

@@ -23,8 +23,8 @@ const ErrNoRecord wire.Refusal = "no vote record"
 // ErrUnrecorded means that an Update did all but save the record.
 var ErrUnrecorded = errors.New("the vote record could not be saved")
 
-// A record file is one of these lines, a recordFile, and the SHA-256 of both. Only the first two lines are still written.
-var versions = []string{"qmesh vote record 5", "qmesh vote record 4", "qmesh vote record 3", "qmesh vote record 2", "qmesh vote record 1"}
+// A record file is one of these lines, a recordFile, and the SHA-256 of both. Only the first three lines are still written.
+var versions = []string{"qmesh vote record 6", "qmesh vote record 5", "qmesh vote record 4", "qmesh vote record 3", "qmesh vote record 2", "qmesh vote record 1"}
 
 type recordFile struct {
 	Admin wire.Key `cbor:"1,keyasint"`
@@ -43,12 +43,12 @@ func RecordPath(keyPath string) string {
 }
 
 func (f recordFile) encode() []byte {
-	version := versions[1]
-	// A release that lacks format 5 would take its changes for damage, and advise rebuilding the record.
-	if slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return r.Format >= 5 }) {
-		version = versions[0]
+	// A release that lacks a log's format would take its changes for damage, and advise rebuilding the record.
+	version := uint64(4)
+	for _, r := range f.Logs {
+		version = max(version, min(r.Format, uint64(len(versions))))
 	}
-	data := append([]byte(version+"\n"), wire.Encode(f)...)
+	data := append(fmt.Appendf(nil, "qmesh vote record %d\n", version), wire.Encode(f)...)
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestARecordsVersionTellsAnEarlierReleaseWhatItCannotRead(t *testing.T) {
-	for _, format := range []uint64{4, 5} {
+	for _, format := range []uint64{4, 5, 6} {
 		data := recordFile{Logs: []safety.Record{{Format: format}}}.encode()
 		line, _, _ := strings.Cut(string(data), "\n")
 		if _, err := decodeRecord(data); err != nil || line != fmt.Sprint("qmesh vote record ", format) {

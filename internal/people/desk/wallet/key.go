@@ -97,7 +97,8 @@ func (shut) Sign([]byte) (wire.Sig, error) { return wire.Sig{}, ErrLocked }
 // ErrNoRecord is never taken for a key that has not voted: that is how an honest admin would sign twice.
 var ErrNoRecord = errors.New("the record of what your key has signed is lost, so it signs nothing; have the other admins replace your key")
 
-const recordVersion = 1
+// A record has version 2 from format 6 on, whose changes an earlier release would take for damage.
+const recordVersion = 2
 
 type storedRecord struct {
 	Version int           `cbor:"1,keyasint"`
@@ -106,7 +107,11 @@ type storedRecord struct {
 }
 
 func (k *Locked) encodeRecord(r *signer.Record) []byte {
-	return wire.Encode(storedRecord{Version: recordVersion, Admin: k.Public, Record: *r})
+	version := recordVersion
+	if r.Format < 6 {
+		version = 1
+	}
+	return wire.Encode(storedRecord{Version: version, Admin: k.Public, Record: *r})
 }
 
 // CheckRecord fails with ErrNoRecord if no browser could sign from a record.
@@ -117,6 +122,9 @@ func CheckRecord(admin wire.Key, log wire.Hash, data []byte) error {
 
 func decodeRecord(admin wire.Key, log wire.Hash, data []byte) (*signer.Record, error) {
 	stored, err := wire.DecodeStored[storedRecord]("this key's votes", data, recordVersion)
+	if errors.Is(err, wire.ErrNeedsUpgrade) {
+		stored, err = wire.DecodeStored[storedRecord]("this key's votes", data, 1)
+	}
 	if errors.Is(err, wire.ErrNeedsUpgrade) {
 		return nil, err
 	} else if err != nil || stored.Admin != admin || stored.Record.Log != log {

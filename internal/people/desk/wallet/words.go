@@ -37,6 +37,8 @@ func title(r *roster.Roster, item signer.Item, c roster.Change) string {
 		return fmt.Sprintf("Remove %d devices", len(c.Remove))
 	case touchesVouchers(c) || item.Reseat:
 		return "Change how the gateways keep the network running"
+	case touchesHubs(c):
+		return "Change which gateways other devices call"
 	case len(c.Add) == 1:
 		return "Add " + c.Add[0].Name
 	case len(c.Add) > 1:
@@ -55,6 +57,8 @@ func touchesVouchers(c roster.Change) bool {
 	return len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil || c.Format != 0
 }
 
+func touchesHubs(c roster.Change) bool { return len(c.AddHubs)+len(c.DropHubs) > 0 }
+
 // gravity warns of a change to who decides, or to what keeps every clinic running.
 func gravity(item signer.Item, c roster.Change) string {
 	isPardon := item.Hash() != signer.ID(&c)
@@ -66,7 +70,7 @@ func gravity(item signer.Item, c roster.Change) string {
 		return "This changes who decides for every clinic. Approve a new admin only after that person has read their key's 12 digits to you."
 	case c.Delegate != nil:
 		return "Whoever has this key can let devices in. Approve it only after your IT lead has read the key's 12 digits to you."
-	case touchesVouchers(c), item.Reseat, c.Lease != 0, c.Quarantine != nil, c.Panel != nil, isPardon:
+	case touchesVouchers(c), touchesHubs(c), item.Reseat, c.Lease != 0, c.Quarantine != nil, c.Panel != nil, isPardon:
 		return "This affects every clinic. Approve it only after your IT lead has explained it to you."
 	}
 	return ""
