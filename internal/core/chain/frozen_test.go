@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
@@ -63,6 +64,8 @@ func TestTheFrozenHistoryUsesEveryFieldOfFormat4(t *testing.T) {
 	}
 	used["Change.KeepOpen"] = (&roster.Change{KeepOpen: []uint64{0}}).NeedsFormat() > 4
 	used["Change.Releases"] = (&roster.Change{Releases: []roster.Release{{}}}).NeedsFormat() > 4
+	used["Change.AddHubs"] = (&roster.Change{AddHubs: []roster.Hub{{}}}).NeedsFormat() > 4
+	used["Change.DropHubs"] = (&roster.Change{DropHubs: []wire.Key{{}}}).NeedsFormat() > 4
 	for field, ok := range used {
 		if !ok {
 			t.Errorf("%s is not in the history: a new field needs a new format, with a history of its own", field)

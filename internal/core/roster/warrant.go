@@ -174,7 +174,7 @@ func (s scope) device(key wire.Key) (Place, error) {
 	switch {
 	case !known || p.Successor != wire.Key{}:
 		return p, fmt.Errorf("%s is no member, and has no place to take", name)
-	case hub, p.Voucher, p.StandsBy != wire.Key{}, p.Promoted != wire.Key{}, len(p.Routes)+len(s.r.Phones(key)) > 0:
+	case p.Voucher, p.StandsBy != wire.Key{}, p.Promoted != wire.Key{}, hub, len(p.Routes)+len(s.r.Phones(key)) > 0:
 		return p, fmt.Errorf("%s is a gateway", name)
 	}
 	return p, s.holds(name, p.Tags, p.Networks)
