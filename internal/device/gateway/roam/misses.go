@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// An unknown index is compared with every phone's, and anyone can send one. So a search that finds no phone
-// is paid for in time, by the phone. One that finds its phone is free, so all come back at once after a restart.
+// An index of release 66a9f5b0 is compared with every phone's, and anyone can send one. So a search that finds no phone
+// is paid for in time, by the phone. One that finds its phone is free.
 const (
 	// missCost keeps such searches to under 1% of a core, once they have used up missCredit.
 	missCost, missCredit = 100 * time.Microsecond, 20 * time.Second

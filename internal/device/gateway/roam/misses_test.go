@@ -2,6 +2,7 @@ package roam
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ func TestAnAddressWhoseIndexWasNoPhonesWaitsForItsNextSearch(t *testing.T) {
 		s, _, _ := h.arrive()
 		h.restart()
 		keepalive := s.seal(nil)
+		binary.LittleEndian.PutUint32(keepalive[4:], h.allPeers()[Outside].formerIndex(h.phone.Tunnel, 7))
 		unknown := bytes.Clone(keepalive)
 		unknown[6]++
 		h.draws("an unknown index", victim, unknown)

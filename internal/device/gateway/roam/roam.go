@@ -77,11 +77,12 @@ type Config struct {
 type Server struct {
 	cfg        Config
 	start      time.Time
-	handshakes chan handshake
+	handshakes chan func()
 	// lookups limits the unknown indexes that are compared with every phone's, and shares the handshakes of one address under load.
-	lookups *rate.Limiter
-	shares  ratelimiter.Ratelimiter
-	misses  misses
+	lookups   *rate.Limiter
+	shares    ratelimiter.Ratelimiter
+	misses    misses
+	phonebook phonebook
 
 	mu      sync.Mutex
 	peers   []*peer
@@ -95,7 +96,7 @@ type Server struct {
 // New returns a Server that makes no session before Run.
 func New(cfg Config) *Server {
 	return &Server{
-		cfg: cfg, start: time.Now(), handshakes: make(chan handshake, maxHandshakes), lookups: rate.NewLimiter(maxLookups, maxLookups),
+		cfg: cfg, start: time.Now(), handshakes: make(chan func(), maxHandshakes), lookups: rate.NewLimiter(maxLookups, maxLookups),
 		visits: map[visitor]*visit{}, byIndex: map[uint32]*visit{}, byAddr: map[netip.AddrPort]*visit{}, outside: map[wire.Key]*visit{},
 	}
 }
@@ -108,8 +109,8 @@ func (s *Server) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case h := <-s.handshakes:
-			if s.shake(h); sweep == nil {
+		case step := <-s.handshakes:
+			if step(); sweep == nil {
 				sweep = time.After(wg.RejectAfterTime)
 			}
 		case <-sweep:

@@ -16,7 +16,7 @@ import (
 
 const (
 	// With loadedAt handshakes waiting, a sender must show that it receives at its address.
-	maxHandshakes, loadedAt = 256, 32
+	maxHandshakes, loadedAt = 1024, 32
 	maxLookups              = 50
 	// keptSessions has room for the one in use, the one before, and one that the phone has yet to use.
 	keptSessions = 3
@@ -26,10 +26,11 @@ const (
 // A peer is a rendezvous peer of this device.
 type peer struct {
 	*wg.Identity
-	side Side
+	side    Side
+	indexes wg.IndexCipher
 }
 
-func (p *peer) index(phone wire.TunnelKey, salt byte) uint32 {
+func (p *peer) formerIndex(phone wire.TunnelKey, salt byte) uint32 {
 	return p.PhoneIndex(indexPurpose+string(rune(p.side)), phone, salt)
 }
 
@@ -45,6 +46,7 @@ type visit struct {
 	// sessions is newest first. The first has no keys while calling awaits its response.
 	sessions []session
 	calling  *wg.Initiator
+	calledAt netip.AddrPort
 	theirs   wg.Stamp
 	// current is the session on which the phone was last heard, at an address.
 	current session
@@ -61,7 +63,7 @@ type session struct {
 	made  time.Duration
 }
 
-// A handshake is a message that awaits the worker. It has no peer if it is a keepalive on an unknown session.
+// A handshake is a message that awaits the worker.
 type handshake struct {
 	*peer
 	message []byte
@@ -74,7 +76,8 @@ func (s *Server) allPeers() []*peer {
 	defer s.mu.Unlock()
 	for _, key := range keys[min(len(keys), len(s.peers)/2):] {
 		for _, side := range []Side{Inside, Outside} {
-			s.peers = append(s.peers, &peer{wg.NewAlias(key, side.Key(wire.TunnelKeyOf(key))), side})
+			id := wg.NewAlias(key, side.Key(wire.TunnelKeyOf(key)))
+			s.peers = append(s.peers, &peer{id, side, id.IndexCipher()})
 		}
 	}
 	return s.peers
@@ -89,7 +92,8 @@ func (s *Server) takeBare(one packet.Run) bool {
 	case wg.Initiation, wg.Response:
 		for _, p := range s.allPeers() {
 			if p.Addressed(message) {
-				s.enqueue(p, message, from)
+				h := handshake{p, bytes.Clone(message), from}
+				s.enqueue(func() { s.shake(h) })
 				return true
 			}
 		}
@@ -97,39 +101,58 @@ func (s *Server) takeBare(one packet.Run) bool {
 		if s.hear(message, from) {
 			return true
 		}
-		if len(message) == wg.Overhead && !s.cfg.InTunnel(wg.Receiver(message)) && s.relayedFrom(from) == nil && s.lookups.Allow() {
-			s.enqueue(nil, message, from)
+		if len(message) == wg.Overhead && !s.cfg.InTunnel(wg.Receiver(message)) && s.relayedFrom(from) == nil {
+			s.takeLost(wg.Receiver(message), from)
 		}
 	case wg.CookieReply:
 	}
 	return s.relayUp(one)
 }
 
-func (s *Server) enqueue(p *peer, message []byte, from netip.AddrPort) {
+// enqueue has the worker do a step of a handshake.
+func (s *Server) enqueue(step func()) {
 	select {
-	case s.handshakes <- handshake{p, bytes.Clone(message), from}:
+	case s.handshakes <- step:
 	default: // the phone tries again
 	}
 }
 
 func (s *Server) shake(h handshake) {
-	var reply []byte
-	loaded := h.peer != nil && len(s.handshakes) >= loadedAt
-	if loaded {
-		source, _ := h.from.MarshalBinary() // never fails
-		reply = h.Challenge(h.message, source)
-	}
 	switch {
-	case reply != nil, loaded && !s.shares.Allow(h.from.Addr()):
-	case h.peer == nil:
-		reply = s.callLost(wg.Receiver(h.message), h.from.Addr())
+	case wg.KindOf(h.message) == wg.Response && s.calledAt(h): // the app would not repeat it for a cookie
+		s.reply(h.from, s.finish(h))
+	case len(s.handshakes) >= loadedAt && !s.provesAddress(h):
 	case wg.KindOf(h.message) == wg.Initiation:
-		reply = s.respond(h)
+		s.reply(h.from, s.respond(h))
 	default:
-		reply = s.finish(h)
+		s.reply(h.from, s.finish(h))
 	}
-	if reply != nil {
-		s.cfg.Send(packet.Remote{Addr: h.from}, 0, reply)
+}
+
+// calledAt reports whether a response is the first to come from where its call went. That shows as much as a cookie.
+func (s *Server) calledAt(h handshake) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v := s.byIndex[wg.Receiver(h.message)]
+	if v == nil || v.calledAt != h.from {
+		return false
+	}
+	v.calledAt = netip.AddrPort{}
+	return true
+}
+
+// provesAddress sends a cookie to a sender that lacks one. With one, each address gets a share of the handshakes.
+func (s *Server) provesAddress(h handshake) bool {
+	source, _ := h.from.MarshalBinary() // never fails
+	cookie := h.Challenge(h.message, source)
+	s.reply(h.from, cookie)
+	return cookie == nil && s.shares.Allow(h.from.Addr())
+}
+
+// reply sends a message, if there is one.
+func (s *Server) reply(to netip.AddrPort, message []byte) {
+	if message != nil {
+		s.cfg.Send(packet.Remote{Addr: to}, 0, message)
 	}
 }
 
@@ -147,7 +170,7 @@ func (s *Server) begin(p *peer, m *roster.Member) *visit {
 	}
 	next := session{made: s.now()}
 	for next.index == 0 || s.byIndex[next.index] != nil {
-		next.index = p.index(m.Tunnel, byte(rand.Uint32()))
+		next.index = p.indexes.Index(m.Tunnel, byte(rand.Uint32()))
 	}
 	s.byIndex[next.index], v.sessions, v.calling = v, slices.Insert(v.sessions, 0, next), nil
 	return v
@@ -175,38 +198,6 @@ func (s *Server) respond(h handshake) (response []byte) {
 	v.theirs = r.Stamp
 	v.sessions[0].Session, response = r.Respond(v.sessions[0].index, [32]byte{}, false)
 	return v.jar.Sign(response)
-}
-
-// callLost returns an initiation for the phone whose session a restart or a failover has lost, which it would not notice for two minutes.
-// An index can be replayed from any address, so each phone draws at most one in WireGuard's time for a retry.
-func (s *Server) callLost(index uint32, from netip.Addr) []byte {
-	if !s.misses.allow(s.now(), from) {
-		return nil
-	}
-	view, peers := s.cfg.View(), s.allPeers()
-	for _, m := range view.Roster.AllPhones() {
-		for _, p := range peers {
-			if p.index(m.Tunnel, byte(index)) != index {
-				continue
-			}
-			if _, _, ok := s.welcome(view, m.Key); ok {
-				return s.call(p, m)
-			}
-		}
-	}
-	s.misses.charge(s.now(), from, len(view.Roster.AllPhones()))
-	return nil
-}
-
-func (s *Server) call(p *peer, m *roster.Member) (initiation []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if v := s.visits[visitor{p, m.Key}]; v != nil && s.now()-v.sessions[0].made < wg.RekeyTimeout {
-		return nil
-	}
-	v := s.begin(p, m)
-	v.calling, initiation = p.Initiate(m.Tunnel, v.sessions[0].index, s.cfg.Stamps.Next(), false)
-	return v.jar.Sign(initiation)
 }
 
 // finish returns the keepalive that lets the phone use the session.
