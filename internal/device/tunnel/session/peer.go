@@ -30,6 +30,8 @@ type Peer struct {
 	tunnel wire.TunnelKey
 	phone  bool
 	life   uint64 // random, for envelopes
+	// early is how much sooner than WireGuard would its sessions are renewed.
+	early time.Duration
 	// remote is nil for a phone that has not been heard.
 	remote atomic.Pointer[packet.Remote]
 	// current is the session that packets leave on. unproven is one that we have answered, and the peer has yet to use.
@@ -126,6 +128,7 @@ func (t *Table) Peer(m *roster.Member) *Peer {
 			p.restoreEndpoint()
 		} else {
 			p.remote.Store(&packet.Remote{Key: m.Key})
+			p.early = earliness(m.Key, t.cfg.View().Self)
 		}
 		if t.peers.byKey[m.Key] = p; len(t.peers.byKey) == 1 {
 			wait.Signal(t.peopled)

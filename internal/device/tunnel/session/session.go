@@ -3,7 +3,9 @@ package session
 import (
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/network/packet"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	usableFor = wg.RejectAfterTime - 2*time.Second
 	// lastCall is the age at which a packet that arrives makes the initiator rekey. One that leaves does so sooner.
 	lastCall = wg.RejectAfterTime - wg.KeepaliveTimeout - wg.RekeyTimeout
+	// Daemons rekey up to rekeySpread early, or the sessions that a server made after a restart would all end together, for ever.
+	rekeySpread = 30 * time.Second
 )
 
 // A Session is a handshake's outcome. It never changes.
@@ -28,7 +32,14 @@ type Session struct {
 
 func (s *Session) ends() time.Duration { return s.made + wg.RejectAfterTime }
 
-func (s *Session) needsRenewal(now, age time.Duration) bool { return s.ours && now-s.made >= age }
+func (s *Session) needsRenewal(now, age time.Duration) bool {
+	return s.ours && now-s.made >= age
+}
+
+// earliness is a pair's share of rekeySpread. Each pair thus has a period of its own.
+func earliness(a, b wire.Key) time.Duration {
+	return rekeySpread * time.Duration(uint16(packet.IDOf(a)^packet.IDOf(b))) >> 16
+}
 
 // Current returns the session that packets can be sent on, or nil.
 func (p *Peer) Current(now time.Duration) *Session {
