@@ -33,7 +33,7 @@ type Session struct {
 func (s *Session) ends() time.Duration { return s.made + wg.RejectAfterTime }
 
 func (s *Session) needsRenewal(now, age time.Duration) bool {
-	return s.ours && now-s.made >= age
+	return s.ours && now-s.made >= age-s.peer.early
 }
 
 // earliness is a pair's share of rekeySpread. Each pair thus has a period of its own.
