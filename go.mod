@@ -41,6 +41,8 @@ require github.com/Microsoft/go-winio v0.6.4
 
 require github.com/prometheus/procfs v0.23.0
 
+require github.com/gofrs/flock v0.13.2
+
 require (
 	github.com/chromedp/cdproto v0.160.1
 	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect

@@ -159,9 +159,10 @@ func (o *outlook) spoils(n, later *chain.Node) bool {
 	return !slices.Contains(h.Lists, n.Hash) || slices.ContainsFunc(n.IDs, dropped)
 }
 
-// spares reports whether a candidate has its quorum, so that only an admin whose owner has just asked for it signs it.
+// spares reports whether a candidate does without this admin's vote. Once it has its quorum, only an admin whose owner has just asked for it signs it.
 func (s *Session) spares(n *chain.Node) bool {
-	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(s.publicIDs(n), s.asks)
+	whole := len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0
+	return whole && !slices.ContainsFunc(s.publicIDs(n), s.asks) || s.withholdsFrom(n)
 }
 
 // saves reports whether one more vote may be the last that a candidate needs.

@@ -161,7 +161,7 @@ func inOrder(changes []*named) (sorted []*named) {
 
 // opener plans a term for all that this admin wants, and would keep in the queue.
 func (s *Session) opener() (p chain.Proposal, stuck error) {
-	return s.openerOf(s.cargo(), func(c *named) bool { return !s.shelved(c) })
+	return s.openerOf(s.cargo(), s.carries)
 }
 
 // openerOf plans an entry that starts a term after the base. It lists every later entry, so that any admin can

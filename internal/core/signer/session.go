@@ -56,6 +56,8 @@ type Admin struct {
 	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone, backed by a roll call of every other
 	// device. Where no reseat is safe against a lying or forgetful admin, it lets this one confirm on trust (R2).
 	VouchersDestroyed bool
+	// Sparing means that an agent runs with this key. It then votes for an undecided change only to propose it.
+	Sparing bool
 }
 
 // A Session is one sitting of one admin, on its own copy of a ledger.
@@ -77,6 +79,9 @@ type Session struct {
 	rand   io.Reader
 	wrap   func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
 
+	sparing bool
+	spare   func() bool // sparesVotes, until the next look
+
 	approvals []*named // those that may be signed now, oldest first
 	dismissed []wire.Key
 	request
@@ -92,7 +97,7 @@ type Session struct {
 
 // Begin brings the record up to date with a ledger, which it does not change.
 func (a Admin) Begin(l *chain.Ledger) *Session {
-	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), device: l, now: a.Now, rand: a.Rand, wrap: a.Wrap}
+	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), device: l, now: a.Now, rand: a.Rand, wrap: a.Wrap, sparing: a.Sparing}
 	s.Adopted, s.rules.VouchersDestroyed, s.rules.Now = s.rules.Restored, a.VouchersDestroyed, a.Now.Unix()
 	if s.wrap == nil {
 		s.wrap = secret.Wrap
@@ -104,7 +109,7 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look() {
 	s.board, s.approvals = read(s.rules.View, s.names), nil
-	s.recorded = s.Record.Approved
+	s.recorded, s.spare = s.Record.Approved, sync.OnceValue(s.sparesVotes)
 	s.forgetAdvice()
 	for id, a := range s.rules.Approvals() {
 		s.approvals = append(s.approvals, s.names.of(new(a.Change), id))

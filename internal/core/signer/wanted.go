@@ -99,9 +99,9 @@ func (b *board) removalOf(keys []wire.Key) *named {
 	return name(&c, c.ID())
 }
 
-// due is wanted, less what is shelved.
+// due is wanted, less what is shelved or withheld.
 func (s *Session) due(after *chain.Node) []*named {
-	return s.allowed(lists.Filter(s.wanted(after), func(c *named) bool { return !s.standing(c) || !s.shelved(c) }))
+	return s.allowed(lists.Filter(s.wanted(after), func(c *named) bool { return !s.withholds(c) && (!s.standing(c) || !s.shelved(c)) }))
 }
 
 // allowed returns those of some changes that this admin may sign.

@@ -17,6 +17,8 @@ const markedAdvice = "Until a change that it proposes is accepted, this key's wo
 type deposition struct {
 	open []challenge.Challenge
 	challenge.Testimony
+	// sharesADisk means that the backup which brought a voucher back may have brought this key's record back too.
+	sharesADisk bool
 }
 
 // attending runs a command, and then answers the restored vouchers that wait for the admins.
@@ -59,7 +61,24 @@ func (s *sitting) depose(ctx context.Context) (*deposition, error) {
 	if err := s.refresh(ctx); err != nil { // a record that was read before a challenge says nothing of it
 		return nil, err
 	}
-	return &deposition{open, s.view.Testify(false)}, nil
+	shares, err := s.agentWasRestored(ctx, open)
+	if err != nil {
+		return nil, err
+	}
+	return &deposition{open, s.view.Testify(shares), shares}, nil
+}
+
+// agentWasRestored reports whether this key has an agent, on a machine that came back from a backup.
+// A snapshot rewinds the record and the voucher together, and leaves no sign on the record.
+func (s *sitting) agentWasRestored(ctx context.Context, open []challenge.Challenge) (bool, error) {
+	if !s.hasAgent() {
+		return false, nil
+	}
+	here, err := s.svc.Status(ctx)
+	if err != nil {
+		return false, err
+	}
+	return here.Restored || slices.ContainsFunc(open, func(c challenge.Challenge) bool { return c.Voucher == here.Key }), nil
 }
 
 // answer hands over the signatures that the device lacks, and then the deposition.
@@ -98,6 +117,8 @@ func (s *sitting) tellAnswered(d *deposition, behind bool) {
 	switch {
 	case behind:
 		s.notef("WARNING: this key has seen a newer log than this device, so its word counts only once these restored vouchers have that log: %s.", vouchers)
+	case d.sharesADisk:
+		s.notef("WARNING: this key cannot vouch for the log, since its agent runs on a machine that was restored. It has told these restored vouchers so: %s.", vouchers)
 	case d.Recovered:
 		s.notef("WARNING: this key cannot vouch for the log, since its vote record was recovered or copied. It has told these restored vouchers so: %s.", vouchers)
 	default:

@@ -45,6 +45,8 @@ type sitting struct {
 	view *signer.Session
 	// destroyed is the flag that destroyedFlag adds.
 	destroyed bool
+	// isAgent is set in the agent itself.
+	isAgent bool
 	// word holds the rejected changes that this key may vote ahead of.
 	word word
 	// force is the owner's word that a former quorum is to be closed even if a site is cut off.
@@ -74,6 +76,8 @@ type decision struct {
 	begun      []wire.Hash
 	// requests holds the delegates' requests that an agent is to answer.
 	requests []delegation.Request
+	// say, if set, records what a tap on the admin's page says.
+	say func(*signer.Session) error
 }
 
 // news leaves out what the owner has been asked about already.
@@ -83,6 +87,11 @@ func (d decision) news() decision {
 }
 
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
+	if d.say != nil {
+		if err := d.say(session); err != nil {
+			return signer.Result{}, err
+		}
+	}
 	for _, item := range d.reject {
 		session.Reject(item)
 	}
@@ -172,10 +181,13 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed}.Begin(l)
+	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Sparing: s.hasAgent()}.Begin(l)
 	s.word.give(session)
 	return session
 }
+
+// hasAgent reports whether an agent runs with this key, and so casts its votes.
+func (s *sitting) hasAgent() bool { return s.isAgent || s.key.Attended() }
 
 // connected reports whether a daemon is running, so that news can come and go.
 func (s *sitting) connected() bool {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -35,6 +34,8 @@ type agent struct {
 
 // run signs until ctx ends.
 func (g *agent) run(ctx context.Context) {
+	g.isAgent = true
+	go func() { _ = g.key.Attend(ctx) }() // without it, commands with this key only vote sooner
 	requested := make(chan struct{}, 1)
 	if g.delegates {
 		go g.watchRequests(ctx, requested)
@@ -100,69 +101,4 @@ func (g *agent) tell(troubles []error) {
 		}
 	}
 	g.said = said
-}
-
-// work returns the requests to answer, and whether there may be anything to sign.
-func (g *agent) work(ctx context.Context) (d decision, due bool, err error) {
-	if g.delegates {
-		requests, err := g.svc.Requests(ctx)
-		if g.seen = requests.Version; err != nil || len(requests.Open) > 0 {
-			return decision{requests: requests.Open}, err == nil, err
-		}
-	}
-	record, err := g.key.Record(g.log)
-	if err != nil {
-		return d, false, recordAdvice(err, g.keyFile)
-	}
-	status, err := g.svc.Status(ctx)
-	return d, err == nil && status.Waiting+len(status.Barred)+len(record.Approved) > 0, err
-}
-
-func (g *agent) answerChallenges(ctx context.Context) error {
-	d, err := g.depose(ctx)
-	if d == nil {
-		return err
-	}
-	return g.answer(ctx, d)
-}
-
-func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
-	troubles = []error{g.answerChallenges(ctx)}
-	d, due, err := g.work(ctx)
-	if !due {
-		return append(troubles, err)
-	}
-	if len(d.requests) > 0 && g.key.Paused() {
-		d.requests, troubles = nil, append(troubles, errPaused)
-	}
-	d.requests, err = g.answerable(ctx, d.requests)
-	vouched, why := g.vouched(ctx)
-	troubles = append(troubles, err, why)
-	if err := g.load(ctx); err != nil {
-		return append(troubles, err)
-	}
-	options := g.pace.Early(g.ledger)
-	if !early {
-		options = g.pace.Options(g.ledger.Head().Header.Position)
-	}
-	options.Unvouched = !vouched
-	result, _, err := g.signCaughtUp(ctx, d, options)
-	if err != nil {
-		return append(troubles, err)
-	}
-	g.pace.Note(result)
-	now := time.Now().Format(time.RFC3339)
-	for _, answer := range result.Answers {
-		id := answer.Tally.Change.Short()
-		if answer.Refusal != nil {
-			troubles = append(troubles, fmt.Errorf("request %s is refused: %w", id, answer.Refusal))
-			continue
-		}
-		troubles = append(troubles, g.svc.Request(ctx, answer.Request))
-		g.printf("%s approved %s for %s: %s", now, id, answer.Change.Warrant.Name, signer.Summary(g.ledger.Roster(), answer.Change))
-	}
-	for _, r := range result.Bundle.Records {
-		g.printf("%s signed entry %d in slot %v", now, r.Entry.Header.Position, r.Entry.Header.Slot)
-	}
-	return append(troubles, result.Held)
 }

@@ -1,0 +1,73 @@
+package signer_test
+
+import (
+	"slices"
+	"testing"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func newAgentWorld(t testing.TB, admins int) *world {
+	w := newWorld(t, admins, 0)
+	w.sparing = admins
+	return w
+}
+
+func (w *world) votes() (n int) {
+	for _, node := range w.mesh.Nodes() {
+		n += len(node.Votes)
+	}
+	return n
+}
+
+func TestAKeyAtAnAgentVotesForAnUndecidedChangeOnlyToProposeIt(t *testing.T) {
+	for _, change := range []func(*world) roster.Change{
+		func(w *world) roster.Change { return w.add("new") },
+		func(w *world) roster.Change { return w.remove("clinic-1-device-1") },
+	} {
+		w := newAgentWorld(t, 9)
+		id := w.propose(1, w.mesh, change(w))
+		w.approve(w.mesh, id, 2, 3, 4)
+		w.approve(w.mesh, id, 2)
+		if w.agents(1, 2, 3, 4, 5, 6, 7, 8, 9); w.votes() != 1 {
+			t.Fatalf("want only the proposer's vote\n%s", w)
+		}
+		w.approve(w.mesh, id, 5)
+		if w.agents(6, 7, 8); len(signer.Survey(w.mesh).Waiting) > 0 {
+			t.Fatalf("the agents of three admins who never saw it did not land it\n%s", w)
+		}
+	}
+}
+
+func TestAgentsPassAChangeThatFourApprovedAndTookBackWithNobodysWord(t *testing.T) {
+	w := newAgentWorld(t, 9)
+	wrong := w.propose(1, w.mesh, w.add("wrong"))
+	w.approve(w.mesh, wrong, 2, 3, 4)
+	w.reject(wrong, 1, 2, 3, 4)
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("right")), 1, 3, 4, 5)
+	w.agents(1, 2, 3, 4, 5, 6)
+	w.expect("right", "-wrong")
+}
+
+func TestASlowChangeLandsAfterAgentsHavePassedIt(t *testing.T) {
+	w := newAgentWorld(t, 9)
+	slow := w.propose(1, w.mesh, w.add("slow"))
+	w.approve(w.mesh, slow, 2, 3, 4)
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("quick")), 1, 3, 4, 5)
+	w.agents(2, 3, 4, 5, 6)
+	w.expect("quick", "-slow")
+	w.approve(w.mesh, slow, 9)
+	w.agents(2, 3, 4, 5, 6)
+	w.expect("slow")
+}
+
+func TestAKeyAtAnAgentStillVotesWhereApprovalsDecideNothing(t *testing.T) {
+	w := newAgentWorld(t, 1)
+	w.propose(1, w.mesh, w.add("new"))
+	w.expect("new")
+	if slices.ContainsFunc(w.mesh.Nodes(), func(n *chain.Node) bool { return n.Roster != nil }) {
+		t.Fatalf("something waits\n%s", w)
+	}
+}
