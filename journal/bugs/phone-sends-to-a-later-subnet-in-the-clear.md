@@ -6,5 +6,5 @@
 - **Fix.** They also list the three private blocks, less the addresses without which the phone cannot connect.
 - **Cost.** An Android phone reaches private addresses only through the mesh. Phones need new settings to gain this.
 - **Test.** `TestACodeCoversLaterSubnetsAndItsGatewaysOwnAddress` in `internal/device/gateway/phone`.
-- **What is left.** By the tester's reading of Apple's documents, an iPhone prefers its Wi-Fi's own subnet to any list. `wg-quick` prefers it to a wider block. No settings can change the first, so the guide says to use names. Neither app has been run.
+- **What is left.** By the tester's reading of Apple's documents, an iPhone prefers its Wi-Fi's own subnet to any list. No settings can change that, so the guide says to use names. `wg-quick` preferred it to a wider block, and now has [a file of its own](wg-quick-routes-its-endpoint-and-dns-into-the-tunnel.md). Neither app has been run.
 - **A later public subnet** has [its own fix](phone-leaks-to-a-later-public-subnet.md).

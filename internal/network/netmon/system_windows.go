@@ -139,8 +139,5 @@ func MACs() map[Neighbour]net.HardwareAddr {
 	return macs
 }
 
-// SystemResolvers returns those that the machine's programs ask, which here is all.
-func SystemResolvers() []netip.Addr {
-	servers, _, _ := Resolvers() // which tells of a failure
-	return servers
-}
+// SystemResolvers returns none. Programs here ask the system, which may encrypt what it sends to its servers.
+func SystemResolvers() []netip.Addr { return nil }

@@ -48,7 +48,7 @@ One code works on the clinic's Wi-Fi, and through two hubs anywhere else.
 Given a phone's name instead, print the settings to change in the app after the
 phone has moved to another gateway.`,
 		Example: `  qmesh phone show clinic-a-phone-3.phone
-  qmesh phone show clinic-a-phone-3.phone --text > wg0.conf
+  qmesh phone show clinic-a-phone-3.phone --wg-quick > wg0.conf
   qmesh phone show phones/*.phone --png-dir codes`,
 		Args: operands("FILE..."),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
@@ -86,11 +86,12 @@ phone has moved to another gateway.`,
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "reach the gateway only at the address that it announces to other sites")
 	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out the private addresses that no rule opens yet; the phone sends to those in the clear")
 	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when neither the gateway nor a hub answers")
-	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
+	cmd.Flags().BoolVar(&o.text, "text", false, "print the app's configuration file instead")
+	cmd.Flags().BoolVar(&o.ForWGQuick, "wg-quick", false, "print a file for wg-quick on Linux instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
 	o.code.pngFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("endpoint", "inside", "outside")
-	cmd.MarkFlagsMutuallyExclusive("png-dir", "png", "text")
+	cmd.MarkFlagsMutuallyExclusive("png-dir", "png", "text", "wg-quick")
 	return cmd
 }
 
@@ -122,7 +123,10 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 	if _, chosen := o.hubs[m.Via]; roams && !chosen {
 		o.hubs[m.Via] = a.chooseHubs(ctx, svc, l, m.Via, o.Endpoint)
 	}
-	if o.code.draw = !o.text; key == nil {
+	if o.text && key != nil {
+		a.notef("This file is for the app. For wg-quick use --wg-quick: with this one it would send to its Wi-Fi's own subnet in the clear.")
+	}
+	if o.code.draw = !o.text && !o.ForWGQuick; key == nil {
 		a.notef("Without the phone's key there is no QR code. Edit the tunnel in the app, and give it these settings.")
 		o.code = qrOptions{}
 	}

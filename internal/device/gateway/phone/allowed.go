@@ -19,9 +19,9 @@ type tunnelled struct {
 	ranges []netip.Prefix
 	// subnets has those first that most need to be listed one by one, since a Wi-Fi's own route can win over a wider one.
 	subnets []netip.Prefix
-	// endpoints stay outside, or wg-quick would route the tunnel into itself.
+	// endpoints stay outside, or a client that only adds routes would send the tunnel into itself.
 	endpoints []netip.Addr
-	// blocks leave out only what the phone cannot do without. A LAN's own route wins over them under wg-quick, so they
+	// blocks leave out only what the phone cannot do without. A LAN's own route wins over them in such a client, so they
 	// can hold the gateway's address on its LAN, which is a stranger's on another.
 	blocks []netip.Prefix
 }
@@ -47,11 +47,14 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 		return cmp.Or(need[b]-need[a], rarity(a)-rarity(b), netipx.ComparePrefix(a, b))
 	})
 	t.subnets = slices.Compact(t.subnets)
-	if t.endpoints = addressesOf(o.endpoints()); o.OwnSubnets {
+	if !o.ForWGQuick {
+		t.endpoints = addressesOf(o.endpoints())
+	}
+	if o.OwnSubnets {
 		return t
 	}
 	needed := t.endpoints
-	if len(o.Hubs) > 0 {
+	if len(o.Hubs) > 0 && !o.ForWGQuick {
 		needed = addressesOf(o.endpoints()[1:])
 	}
 	outside, _ := netip.ParseAddr(o.DNS) // there may be none

@@ -84,6 +84,8 @@ type Options struct {
 	DNS string
 	// ForCode shortens the list of subnets, if it must, to fit a QR code.
 	ForCode bool
+	// ForWGQuick adds the lines that wg-quick needs on Linux, and that the apps refuse.
+	ForWGQuick bool
 }
 
 func (o Options) endpoints() []string {
@@ -159,6 +161,9 @@ func (f form) text(allowed []netip.Prefix) string {
 	}
 	if servers := f.nameServers(); servers != nil {
 		own = append(own, "DNS = "+strings.Join(servers, ", "))
+	}
+	if f.ForWGQuick {
+		own = append(own, wgQuickLines(f.phone.Addr, f.nameServers() == nil)...)
 	}
 	for _, p := range allowed {
 		prefixes = append(prefixes, p.String())

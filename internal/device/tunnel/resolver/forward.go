@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -36,6 +37,11 @@ func failed(answer []byte) bool {
 // forward asks the name servers that this machine's own programs ask, and never those behind a local stub, which may
 // encrypt, check or filter. If none answers, it returns the refusal as a failure, on which the phone asks its next server.
 func forward(ctx context.Context, r *roster.Roster, network string, query, refusal []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, phonePatience)
+	defer cancel()
+	if runtime.GOOS != "linux" {
+		return askSystem(ctx, net.DefaultResolver.LookupNetIP, refusal)
+	}
 	var servers []netip.AddrPort
 	for _, server := range netmon.SystemResolvers() {
 		if !slices.ContainsFunc(r.Pools(), func(p roster.Pool) bool { return p.Resolver() == server }) {
@@ -48,8 +54,6 @@ func forward(ctx context.Context, r *roster.Roster, network string, query, refus
 // askInTurn gives the last server all the time that is left.
 func askInTurn(ctx context.Context, servers []netip.AddrPort, network string, query, refusal []byte) []byte {
 	refusal[3] &^= codeMask
-	ctx, cancel := context.WithTimeout(ctx, phonePatience)
-	defer cancel()
 	for i, server := range servers {
 		patience := upstreamPatience
 		if i == len(servers)-1 {
