@@ -99,7 +99,7 @@ func TestADeskInOneCommand(t *testing.T) {
 		systemctl restart qmesh
 		curl -sk --retry 30 --retry-all-errors --retry-delay 1 https://127.0.0.1:14000/dir http://127.0.0.1:8099/v1/health http://127.0.0.1:8055`)
 
-	command := strings.NewReplacer("sudo ", "", "admin3", "admin4", "--acme", "--acme=https://127.0.0.1:14000/dir", "https://ntfy.sh", "http://127.0.0.1:8099", "\n", "").
+	command := strings.NewReplacer("sudo ", "", " --agent --delegates", "", "admin3", "admin4", "--acme", "--acme=https://127.0.0.1:14000/dir", "https://ntfy.sh", "http://127.0.0.1:8099", "\n", "").
 		Replace(rig.ManualBlocks(t, "docs/guides/approving-from-a-phone.md", "Setting a desk up")[0]) + " 2>/run/said.log"
 	printed := run(command)
 	link, topic, _ := strings.Cut(printed, "\n")

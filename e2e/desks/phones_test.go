@@ -8,13 +8,16 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/chromedp/chromedp"
@@ -36,10 +39,26 @@ func newDesks(t testing.TB, serve func(string, ...string) (string, func())) *des
 		t.Skip("chromium is not installed")
 	}
 	d := &desks{serve: serve, t: t, signer: t.TempDir()}
-	if out, err := exec.Command("../../packaging/signer.sh", d.signer).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	built.once.Do(func() { built.files, built.err = buildSigner(t.TempDir()) })
+	d.must(built.err)
+	d.must(os.CopyFS(d.signer, built.files))
 	return d
+}
+
+// built holds the browser's signer, which takes seconds to link and compress. Each test gets a copy.
+var built struct {
+	once  sync.Once
+	files fstest.MapFS
+	err   error
+}
+
+func buildSigner(dir string) (fstest.MapFS, error) {
+	if out, err := exec.Command("../../packaging/signer.sh", dir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, out)
+	}
+	wasm, errWasm := os.ReadFile(filepath.Join(dir, "signer.wasm.gz"))
+	loader, errLoader := os.ReadFile(filepath.Join(dir, "wasm_exec.js"))
+	return fstest.MapFS{"signer.wasm.gz": {Data: wasm}, "wasm_exec.js": {Data: loader}}, errors.Join(errWasm, errLoader)
 }
 
 func (d *desks) must(err error) {

@@ -16,17 +16,17 @@ import (
 
 const socketFile = "api.sock"
 
-// atSocket calls f with a name for the socket in dir. The name of a socket holds
+// AtSocket calls f with a name for the socket at a path. The name of a socket holds
 // about 100 bytes, so on Linux it goes through the open directory.
-func atSocket(dir string, f func(name string) error) error {
+func AtSocket(path string, f func(name string) error) error {
 	if runtime.GOOS != "linux" {
-		return f(filepath.Join(dir, socketFile))
+		return f(path)
 	}
-	d, err := os.Open(dir)
+	d, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(f(fmt.Sprintf("/proc/self/fd/%d/%s", d.Fd(), socketFile)), d.Close())
+	return errors.Join(f(fmt.Sprintf("/proc/self/fd/%d/%s", d.Fd(), filepath.Base(path))), d.Close())
 }
 
 // listenSocket opens the socket of a state directory, and closes the directory to
@@ -36,7 +36,7 @@ func listenSocket(dir string) (net.Listener, error) {
 	var l *net.UnixListener
 	err := errors.Join(store.Seclude(dir), os.RemoveAll(filepath.Join(dir, socketFile)))
 	if err == nil {
-		err = atSocket(dir, func(name string) (err error) {
+		err = AtSocket(filepath.Join(dir, socketFile), func(name string) (err error) {
 			if l, err = net.ListenUnix("unix", &net.UnixAddr{Name: name, Net: "unix"}); err != nil {
 				return err
 			}
@@ -61,7 +61,7 @@ func dialSocket(ctx context.Context, dir string) (net.Conn, error) {
 }
 
 func dialIn(ctx context.Context, dir string) (conn net.Conn, err error) {
-	err = atSocket(dir, func(name string) (err error) {
+	err = AtSocket(filepath.Join(dir, socketFile), func(name string) (err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", name)
 		return err
 	})

@@ -12,7 +12,7 @@ import (
 
 func (a *app) agentCommand() *cobra.Command {
 	var keyFile string
-	var install bool
+	var install, desk bool
 	var g agent
 	cmd := a.withYes(&cobra.Command{
 		Use:   "agent --key FILE",
@@ -22,7 +22,10 @@ so that it gets its place in the log after a race. You still approve changes
 yourself, with the same key file, while it runs.
 
 With --delegates it also approves what a delegate asks for, within the limits
-that a quorum has logged. See "qmesh delegate".`,
+that a quorum has logged. See "qmesh delegate".
+
+With --desk it also signs each answer that you give on your desk's page, if your
+phone's passkey has authorised it. See "qmesh agent pair" and "qmesh desk".`,
 		Example: "  qmesh agent --key admin1.key\n  sudo qmesh agent --install --delegates --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) (err error) {
@@ -32,7 +35,12 @@ that a quorum has logged. See "qmesh delegate".`,
 			if g.sitting, err = a.sit(ctx, svc, keyFile); err != nil {
 				return err
 			}
-			if err := g.checkAdmin(); err != nil {
+			if desk { // whose page asks the admins to enrol a new key
+				err = a.checkApart(keyFile)
+			} else {
+				err = g.checkAdmin()
+			}
+			if err != nil {
 				return err
 			}
 			question := "Sign again, without asking, what you have approved or a quorum has signed?"
@@ -43,10 +51,17 @@ that a quorum has logged. See "qmesh delegate".`,
 				return err
 			}
 			if install {
-				return g.install(ctx)
+				return g.install(ctx, desk)
 			}
 			if err := g.key.Unlock(); err != nil {
 				return err
+			}
+			if desk {
+				taps, err := g.serveTaps(ctx)
+				if err != nil {
+					return err
+				}
+				defer taps.Close()
 			}
 			a.notef("Watching for changes that need this key again.")
 			g.run(ctx)
@@ -56,10 +71,11 @@ that a quorum has logged. See "qmesh delegate".`,
 	keyFlag(cmd, &keyFile)
 	cmd.Flags().DurationVar(&g.every, "every", time.Second, "how often to look")
 	cmd.Flags().BoolVar(&g.delegates, "delegates", false, "approve delegates' requests too")
+	cmd.Flags().BoolVar(&desk, "desk", false, "sign what your passkey authorises at this machine's desk")
 	cmd.Flags().BoolVar(&install, "install", false, "run it as the packaged service, from now on and after each boot")
 	cmd.MarkFlagsMutuallyExclusive("every", "install")
 	require(cmd, "key")
-	cmd.AddCommand(a.pauseCommand("pause", "Stop your agent approving delegates' requests", true),
+	cmd.AddCommand(a.pairCommand(), a.pauseCommand("pause", "Stop your agent approving delegates' requests", true),
 		a.pauseCommand("resume", "Let your agent approve delegates' requests again", false))
 	return cmd
 }

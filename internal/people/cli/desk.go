@@ -22,6 +22,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/desk"
+	"qmesh/internal/people/passkey"
 )
 
 // packagedSigner is where the Debian package puts the browser's signer.
@@ -29,7 +30,7 @@ const packagedSigner = "/usr/share/qmesh/signer"
 
 type deskOptions struct {
 	url, listen, cert, certKey, acme, signer, notify string
-	afresh, install, front                           bool
+	afresh, install, front, agent, delegates         bool
 }
 
 func (a *app) deskCommand() *cobra.Command {
@@ -37,12 +38,15 @@ func (a *app) deskCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "desk ADMIN",
 		Short: "Serve the page on which one admin approves from a phone",
-		Long: `Serves one admin's approval page until interrupted. The first run prints a link, and
-the browser that opens it makes the admin's key, which never leaves that browser.
+		Long: `Serves one admin's approval page until interrupted.
 
-Whoever controls this machine, the page's domain or its certificate could capture
-that key. So none of them may serve a second admin, and that is refused.`,
-		Example: `  qmesh desk admin3 --url https://approve.example.org --acme --install --notify https://ntfy.sh
+With --agent the admin's key is at their agent on this machine, and the phone's passkey
+authorises each answer. With --install too, this makes that key and installs the agent.
+Without --agent, the browser that opens the printed link makes the key, and keeps it.
+
+Whoever controls this machine, the page's domain or its certificate could misuse the
+admin's taps. So none of them may serve a second admin, and that is refused.`,
+		Example: `  qmesh desk admin3 --url https://approve.example.org --acme --install --agent --notify https://ntfy.sh
   qmesh desk admin3 --url http://localhost:8700`,
 		Args: operands("ADMIN"),
 		RunE: func(cmd *cobra.Command, args []string) error { return a.openDesk(cmd, args[0], o) },
@@ -56,6 +60,8 @@ that key. So none of them may serve a second admin, and that is refused.`,
 	cmd.Flags().StringVar(&o.signer, "signer", "", "the `DIR` that packaging/signer.sh made, if it is not installed")
 	cmd.Flags().BoolVar(&o.afresh, "new-browser", false, "shut out the paired browser, and print a link for another")
 	cmd.Flags().BoolVar(&o.install, "install", false, "have the packaged service run this desk, from now on")
+	cmd.Flags().BoolVar(&o.agent, "agent", false, "the admin's key is at this machine's agent, and not in the browser")
+	cmd.Flags().BoolVar(&o.delegates, "delegates", false, "with --install and --agent, have the agent approve delegates' requests too")
 	cmd.Flags().StringVar(&o.notify, "notify", "", "with --install, notify the admin by a new secret topic at the ntfy server `URL`")
 	cmd.Flags().BoolVar(&o.front, "front", false, "face the network for the desk that started this process")
 	cmd.Flags().Lookup("front").Hidden = true
@@ -77,10 +83,15 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	if site.Local() && o.acme+o.cert+o.certKey != "" {
 		return usagef("a page at %s has no certificate, so give it an https address or leave out --acme and --cert", site.URL)
 	}
-	if o.install {
+	switch {
+	case o.delegates && (!o.install || !o.agent):
+		return usagef("--delegates needs --install and --agent; without the service, give it to 'qmesh agent'")
+	case o.install:
 		return a.installDesk(cmd.Context(), site, admin, o)
-	} else if o.notify != "" {
+	case o.notify != "":
 		return usagef("--notify needs --install; without the service, give 'qmesh up' --notify and --notify-link")
+	case o.afresh && o.agent:
+		return usagef("with --agent, --new-browser needs --install; without the service, run 'qmesh agent pair'")
 	}
 	l, listening := listenDesk(cmd.Context(), site, o.listen)
 	if listening == nil {
@@ -105,7 +116,11 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 		return err
 	}
 	return a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
-		return a.serveDesk(ctx, svc, l, desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh})
+		cfg := desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh}
+		if o.agent {
+			cfg.Agent = passkey.NewClient(agentSocketDir(a.state))
+		}
+		return a.serveDesk(ctx, svc, l, cfg)
 	})(cmd, nil)
 }
 
@@ -149,13 +164,16 @@ func findSigner(given string) (string, error) {
 	if found := slices.IndexFunc(places, desk.HasSigner); found >= 0 {
 		return places[found], nil
 	}
-	return "", withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
+	return places[0], withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
 }
+
+// browserHoldsKey reports whether a desk is for a key in a browser, or still has one from before its agent.
+func browserHoldsKey(cfg desk.Config) bool { return cfg.Agent == nil || desk.Admin(cfg.Dir) != "" }
 
 var errFrontEnded = errors.New("the process that holds the desk's port has failed")
 
 func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cfg desk.Config) (err error) {
-	if cfg.Signer, err = findSigner(cfg.Signer); err != nil {
+	if cfg.Signer, err = findSigner(cfg.Signer); err != nil && browserHoldsKey(cfg) {
 		return err
 	}
 	cfg.Device = deskDevice{svc, a}
@@ -176,7 +194,9 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 		return err
 	}
 	defer d.Close()
-	if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
+	if !browserHoldsKey(cfg) {
+		a.printf("%s", cfg.Site.URL)
+	} else if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
 		return err
 	}
 	for said, restored := "", desk.Restored(a.state); wait.For(ctx, time.Second) == nil; {

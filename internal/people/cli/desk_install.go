@@ -77,6 +77,9 @@ func (o deskOptions) serviceArguments(admin string) (string, error) {
 			args = append(args, "--"+flag[0]+"="+flag[1])
 		}
 	}
+	if o.agent {
+		args = append(args, "--agent")
+	}
 	return strings.Join(args, " "), roster.CheckName(admin)
 }
 
@@ -98,9 +101,16 @@ func (a *app) installDesk(ctx context.Context, site *desk.Site, admin string, o 
 	if other := desk.Admin(a.state); other != "" && other != admin {
 		return fmt.Errorf("%w: this machine is paired with the browser of %s", roster.ErrSharedDesk, other)
 	}
+	if other := otherAgentsAdmin(admin); other != "" {
+		return withNext(fmt.Errorf("%w: this machine holds the key of %s", roster.ErrSharedDesk, other), "once that key is retired, delete %s", agentKeyDir)
+	}
 	hook, changed, err := a.planDeskHook(site, o)
 	if err == nil && o.afresh {
 		err = desk.ShutOut(a.state, admin)
+	}
+	showLink := func() error { return a.showLink(site, admin) }
+	if err == nil && o.agent {
+		showLink, err = a.installDesksAgent(ctx, site, admin, o)
 	}
 	if err == nil {
 		err = store.WriteFile(deskDefaults, fmt.Appendf(nil, "# Written by 'qmesh desk --install'.\nQMESH_DESK=%q\n", args))
@@ -117,7 +127,7 @@ func (a *app) installDesk(ctx context.Context, site *desk.Site, admin string, o 
 		err = cmp.Or(awaitDesk(ctx, site, o.listen), becomeOwner(a.state))
 	}
 	if err == nil {
-		err = a.showLink(site, admin)
+		err = showLink()
 	}
 	if err == nil && hook.URL != "" {
 		a.notef("In the ntfy app on that phone, subscribe to this topic, and keep it secret:")

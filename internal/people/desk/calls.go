@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/desk/wallet"
+	"qmesh/internal/people/passkey"
 )
 
 // Limits on what a browser sends.
@@ -24,7 +25,7 @@ const (
 
 type (
 	call func(w http.ResponseWriter, r *http.Request) error
-	// An adminCall answers a browser that has shown the token of a key.
+	// An adminCall answers a browser that has shown the token of its own key.
 	adminCall func(w http.ResponseWriter, r *http.Request, admin wire.Key) error
 )
 
@@ -33,8 +34,9 @@ func (d *Desk) routeCalls() {
 	d.mux.Handle("POST /api/pair", d.handle(d.pair))
 	d.mux.Handle("GET /api/vault", d.handle(d.forBrowser(d.openVault)))
 	d.mux.Handle("POST /api/vault", d.handle(d.forBrowser(d.keep)))
+	d.mux.Handle("GET /api/state", d.handle(d.state))
 	for pattern, c := range map[string]adminCall{
-		"GET /api/state": d.state, "GET /api/snapshot": d.snapshot, "GET /api/answering": d.answering, "GET /api/log": d.lendLog, "POST /api/log": d.takeLog,
+		"GET /api/snapshot": d.snapshot, "GET /api/answering": d.answering, "GET /api/log": d.lendLog, "POST /api/log": d.takeLog,
 	} {
 		d.mux.Handle(pattern, d.handle(d.forBrowser(d.ifEnrolled(c))))
 	}
@@ -42,6 +44,7 @@ func (d *Desk) routeCalls() {
 
 var (
 	errUnknown   = errors.New("this browser is not paired with this desk; open the whole link that 'qmesh desk' printed")
+	errNoMesh    = errors.New("the mesh is not running on your desk's machine; tell your IT lead")
 	errNeedsLink = errors.New("your desk was restored from a backup, so it lets no browser in until you open its new link. Ask your IT lead for that")
 )
 
@@ -63,12 +66,20 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 			http.Error(w, wallet.Plainly(err), http.StatusConflict)
 		case errors.Is(err, errUnrecorded):
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
-		case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrSilent):
-			http.Error(w, "the mesh is not running on your desk's machine; tell your IT lead", http.StatusServiceUnavailable)
+		case errors.Is(InPlainWords(err), errNoMesh):
+			http.Error(w, errNoMesh.Error(), http.StatusServiceUnavailable)
 		case err != nil:
-			http.Error(w, wallet.Plainly(err), http.StatusUnprocessableEntity)
+			http.Error(w, wallet.Plainly(err), passkey.Status(err))
 		}
 	}
+}
+
+// InPlainWords returns a daemon's error as the page is to show it.
+func InPlainWords(err error) error {
+	if errors.Is(err, api.ErrNotRunning) || errors.Is(err, api.ErrSilent) {
+		return errNoMesh
+	}
+	return err
 }
 
 func (d *Desk) forBrowser(c adminCall) call {
@@ -136,8 +147,12 @@ func answer[T any](w http.ResponseWriter, v T, err error) error {
 type greeting struct {
 	Admin string    `json:"admin"`
 	Log   wire.Hash `json:"log"`
-	// Request is empty until the browser is paired.
-	Request string `json:"request"`
+	// Request and Key are empty until the browser is paired.
+	Request string   `json:"request"`
+	Key     wire.Key `json:"key,omitzero"`
+	// Agent means that Key is at the agent. Otherwise Successor is the greeting of the agent's key, if the browser is paired with that too.
+	Agent     bool      `json:"agent,omitempty"`
+	Successor *greeting `json:"successor,omitempty"`
 	// Signer changes with an upgrade, upon which an open page loads itself again.
 	Signer string `json:"signer"`
 	// Restored means that the link also lets the earlier key's browser back in.
@@ -146,9 +161,12 @@ type greeting struct {
 
 func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
 	g := greeting{Admin: d.cfg.Admin, Log: d.log, Signer: d.signerTag()}
-	switch request, err := d.admit(r); {
-	case err == nil:
-		g.Request = request.String()
+	switch s, err := d.seatOf(r); {
+	case s.key() != wire.Key{}: // whether or not that is an admin's yet
+		g.Request, g.Key, g.Agent = s.String(), s.key(), s.atAgent
+		if next := s.successor; next != nil {
+			g.Successor = &greeting{Request: next.String(), Key: next.Desk.Admin}
+		}
 	case d.pairingDir.invited(tokenOf(r)):
 		g.Restored = d.pairingDir.restored()
 	default:
@@ -168,16 +186,21 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSmall)).Decode(&in); err != nil {
 		return err
 	}
-	here, err := d.cfg.Site.describe(in.Key, d.device)
+	request, err := d.request(in.Key)
 	if err = errors.Join(err, in.Key.Check(), d.checkAlone(r.Context())); err != nil {
 		return err
 	}
-	request := Request{Log: d.log, Name: d.cfg.Admin, Desk: here}
 	if err := d.pairOnce(tokenOf(r), request, in.Token); err != nil {
 		return err
 	}
 	d.cfg.Paired(request)
 	return answer(w, request.String(), nil)
+}
+
+// request asks the admins to enrol a key at this desk.
+func (d *Desk) request(key wire.Key) (Request, error) {
+	here, err := d.cfg.Site.describe(key, d.device)
+	return Request{Log: d.log, Name: d.cfg.Admin, Desk: here}, err
 }
 
 // pairOnce lets only the first of two browsers use a link.

@@ -1,8 +1,10 @@
 // Package desk serves the page on which one admin approves changes, from a phone or any browser.
 //
-// The key is made and unlocked only in the browser, where package wallet verifies the log and signs.
-// A desk says what waits, keeps the locked key's vote record, and carries signatures to a daemon. But it
-// also serves the page's code, so whoever controls a desk could capture that admin's key.
+// A desk says what waits. If the admin's key is at an agent, the desk only forwards their taps: see package passkey.
+//
+// Otherwise the key is made and unlocked only in the browser, where package wallet verifies the log and signs.
+// The desk then keeps the locked key's vote record, and carries signatures to a daemon. But it
+// also serves the page's code, so whoever controls it could capture that key.
 package desk
 
 import (
@@ -24,6 +26,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/console"
+	"qmesh/internal/people/passkey"
 )
 
 //go:embed web
@@ -55,6 +58,8 @@ type Config struct {
 	Device Device
 	// Dir is the device's state directory, and Signer the one that packaging/signer.sh made.
 	Dir, Signer string
+	// Agent is nil unless the admin's key is at one.
+	Agent *passkey.Client
 	// Afresh forgets a browser that was paired for another admin.
 	Afresh bool
 	// Paired is told when a browser has made its key.
@@ -222,6 +227,7 @@ func (d *Desk) route() {
 		d.serveSigner(w, r, signerFile)
 	})
 	d.routeCalls()
+	d.routeAgent()
 }
 
 // ServeHTTP answers only under the desk's own name, since a key belongs to the name that it was made under.

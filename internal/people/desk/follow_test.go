@@ -58,7 +58,7 @@ func BenchmarkTheftAtARunningDesk(b *testing.B) {
 		r.must(err)
 		l, err := follow(before, snapshot)
 		r.must(err)
-		if table, err := wallet.LayRemovals(l, key.Public, record, nil); err != nil || table.Cards[0].Approve == nil {
+		if table, err := wallet.LayRemovals(l, wallet.Admin{Key: key.Public, Record: record}, nil); err != nil || table.Cards[0].Approve == nil {
 			b.Fatal("no theft is on offer: ", err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -20,7 +21,9 @@ import (
 // A state is all that the page shows. The page keeps nothing from one to the next.
 type state struct {
 	// Signer is the greeting's, for a page that has slept through an upgrade.
-	Signer   string   `json:"signer"`
+	Signer string `json:"signer"`
+	// Agent is the greeting's too, and changes when the agent's key takes the place of the browser's.
+	Agent    bool     `json:"agent,omitempty"`
 	Warnings []string `json:"warnings"`
 	// Asides go under the cards, folded.
 	Asides []string `json:"asides,omitempty"`
@@ -83,14 +86,18 @@ func (d *Desk) ledger(ctx context.Context) (*chain.Ledger, error) {
 	return d.memo.ledger.Clone(), nil
 }
 
-// state answers for the ledger that serves has just read. With "remove" it shows only that device's card, and
+// state answers for the ledger that seatOf has just read. With "remove" it shows only that device's card, and
 // otherwise what waits, with the card of "id" or "device" first, and the members that match "find".
-func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) error {
+func (d *Desk) state(w http.ResponseWriter, r *http.Request) error {
+	seat, err := d.seatOf(r)
+	if err != nil {
+		return err
+	}
 	status, err := d.cfg.Device.Status(r.Context())
 	if err != nil {
 		return err
 	}
-	s, l, err := d.lay(r, admin)
+	s, l, err := d.lay(r, seat)
 	if err != nil {
 		return err
 	}
@@ -102,7 +109,11 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 		d.annotate(&s.Cards[i], l, s.Alone != "")
 	}
 	s.Position, s.Restored = l.Head().Header.Position, status.Restored
-	d.mindRestores(r, &s, admin)
+	if s.Agent = seat.atAgent; !s.Agent {
+		d.mindRestores(r, &s, seat.key())
+	} else if r.FormValue("remove") == "" && s.table.OwesAProposal() { // an agent does the rest by itself
+		s.Cards = append(s.Cards, card{Card: wallet.Rotation()})
+	}
 	s.Signer, s.Found = d.signerTag(), find(l, r.FormValue("find"))
 	s.Fates = d.fates(r.Context(), r.Form["answer"], s.table, l.Head().Header.Position, s.Alone != "")
 	data, err := json.Marshal(s)
@@ -145,28 +156,31 @@ func (d *Desk) redeliver(ctx context.Context, t *wallet.Table) error {
 	return err
 }
 
-func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, err error) {
+// Reports returns a daemon's reports as a table takes them.
+func Reports(open []api.Report) []wallet.Report {
+	return lists.Map(open, func(r api.Report) wallet.Report {
+		return wallet.Report{Hash: r.Hash, Device: r.Key, Grounds: r.Grounds()}
+	})
+}
+
+func (d *Desk) lay(r *http.Request, seat seat) (s state, l *chain.Ledger, err error) {
 	open, err := d.cfg.Device.Reports(r.Context())
 	if err != nil {
 		return s, nil, err
 	}
-	v, err := d.pairingDir.vault(admin)
+	admin, err := d.whose(seat)
 	if err != nil {
 		return s, nil, err
 	}
-	spared, err := d.cfg.Device.Spared(r.Context(), admin)
+	spared, err := d.cfg.Device.Spared(r.Context(), admin.Key)
 	if err != nil {
 		return s, nil, err
 	}
-	var reports []wallet.Report
-	for _, report := range open {
-		reports = append(reports, wallet.Report{Hash: report.Hash, Device: report.Key, Grounds: report.Grounds()})
-	}
-	m := &d.memo
+	reports, m := Reports(open), &d.memo
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports), wire.Encode(spared)}); inputs != m.inputs {
-		table, err := wallet.LayRemovals(m.ledger, admin, v.Record, reports, spared...)
+	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], admin.Record, wire.Encode(reports), wire.Encode(spared)}); inputs != m.inputs {
+		table, err := wallet.LayRemovals(m.ledger, admin, reports, spared...)
 		if err == nil {
 			m.table, err = table, d.redeliver(r.Context(), table)
 		}
@@ -187,7 +201,7 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 		s.Cards = append(s.Cards, card{Card: c})
 	}
 	s.Waits = slices.ContainsFunc(m.table.Cards, func(c wallet.Card) bool { return c.ID != "" })
-	if m.table.Owes {
+	if m.table.Owes && !admin.AtAgent {
 		s.Owed = &wallet.Tap{Votes: true, Read: m.snapshot}
 	}
 	s.table = m.table

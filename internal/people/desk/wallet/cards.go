@@ -210,7 +210,7 @@ func (t *Table) waiting(item signer.Item, f *findings) Card {
 	if card.Answered = choice.status != ""; card.Answered {
 		card.Status = append(card.Status, choice.status)
 	}
-	if choice.status == youApproved && len(item.CutsOff(t.ledger)) == 0 {
+	if choice.status == youApproved && !t.whose.AtAgent && len(item.CutsOff(t.ledger)) == 0 {
 		card.Status = append(card.Status, "Leave this page open until it takes effect, or come back: it may need your key once more.")
 	}
 	if choice.approve != "" {
@@ -221,7 +221,9 @@ func (t *Table) waiting(item signer.Item, f *findings) Card {
 	}
 	offerWord(&card, item, t.sit.Doubts)
 	card.mindReports()
-	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
+	if !t.whose.AtAgent { // which takes one approval for each unlock
+		card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
+	}
 	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.ClosesUnasked(c) || t.session.RivalsASavedEntry(item))
 	return card
 }

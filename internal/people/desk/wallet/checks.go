@@ -11,9 +11,9 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// Lay returns a table with every card checked. It takes what LayRemovals does.
+// Lay returns a table with every card checked, for a key in a browser.
 func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spared ...wire.Key) (*Table, error) {
-	t, err := LayRemovals(l, admin, record, reports, spared...)
+	t, err := LayRemovals(l, Admin{Key: admin, Record: record}, reports, spared...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (t *Table) Checks() (iter.Seq[Card], error) {
 	}
 	own.ledger = t.ledger.Clone()
 	var err error
-	if own.session, err = begin(own.ledger, shut(t.key), t.record); err != nil {
+	if own.session, err = t.whose.begin(own.ledger, shut(t.whose.Key)); err != nil {
 		return nil, err
 	}
 	own.session.Dismissed(t.spared)

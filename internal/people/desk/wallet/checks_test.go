@@ -20,7 +20,7 @@ func behindChores(t testing.TB, org *chaintest.Org, chores int, last ...roster.C
 		t.Fatal(err)
 	}
 	return l, func(l *chain.Ledger) *Table {
-		table, err := LayRemovals(l, key.Public, key.encodeRecord(&signer.Record{Log: org.Scope.Log}), nil)
+		table, err := LayRemovals(l, Admin{Key: key.Public, Record: key.encodeRecord(&signer.Record{Log: org.Scope.Log})}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

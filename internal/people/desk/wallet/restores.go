@@ -39,11 +39,7 @@ func (r Restore) begin(s *signer.Session, key wire.Signer) ([]byte, error) {
 		s.MarkRecovered()
 	}
 	if r.Rotates {
-		item, err := s.Prepare(signer.Proposal{Change: roster.Change{Secret: &secret.Envelope{}}})
-		if err == nil {
-			err = s.Approve(item)
-		}
-		if err != nil {
+		if err := rotate(s); err != nil {
 			return nil, err
 		}
 	}
@@ -52,6 +48,14 @@ func (r Restore) begin(s *signer.Session, key wire.Signer) ([]byte, error) {
 	}
 	answer, err := s.Testify(r.MayBeOld).Sign(s.Ledger.Scope(), key, r.Nonces)
 	return wire.Encode(answer), err
+}
+
+func rotate(s *signer.Session) error {
+	item, err := s.Prepare(signer.Proposal{Change: roster.Change{Secret: &secret.Envelope{}}})
+	if err != nil {
+		return err
+	}
+	return s.Approve(item)
 }
 
 // Vouching returns the card that answers some restored vouchers, for an admin who may have nothing else to tap.

@@ -26,9 +26,8 @@ type Table struct {
 	ledger  *chain.Ledger
 	sit     signer.Situation
 	admin   string
-	// key, record and spared are what the session began with.
-	key    wire.Key
-	record []byte
+	// whose and spared are what the session began with.
+	whose  Admin
 	spared []wire.Key
 	// inTheWay holds the ids of the changes that hold up an approved one.
 	inTheWay map[string]bool
@@ -45,13 +44,13 @@ type Table struct {
 
 // LayRemovals is Lay, but leaves every card that does more than cut a device off Unchecked, so that a long queue hides no theft. See Checks.
 // It needs no secret. Reports are oldest first. Spared holds the devices on which the admin has dismissed one, which a restored record may not know.
-func LayRemovals(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spared ...wire.Key) (*Table, error) {
-	s, err := begin(l, shut(admin), record)
+func LayRemovals(l *chain.Ledger, admin Admin, reports []Report, spared ...wire.Key) (*Table, error) {
+	s, err := admin.begin(l, shut(admin.Key))
 	if err != nil {
 		return nil, err
 	}
 	s.Dismissed(spared)
-	t := &Table{session: s, ledger: l, key: admin, record: record, spared: spared, admin: signer.AdminName(l.Roster().Authority(), admin), reports: map[wire.Key][]Report{}}
+	t := &Table{session: s, ledger: l, whose: admin, spared: spared, admin: signer.AdminName(l.Roster().Authority(), admin.Key), reports: map[wire.Key][]Report{}}
 	newest := map[wire.Key]int{}
 	for i, r := range reports {
 		t.reports[r.Device], newest[r.Device] = append(t.reports[r.Device], r), i+1

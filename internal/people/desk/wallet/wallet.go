@@ -43,15 +43,27 @@ func (w *Wallet) Load(snapshot []byte, verified []wire.Hash) ([]wire.Hash, error
 	return verified, err
 }
 
+// An Admin is whom a table is laid for.
+type Admin struct {
+	Key    wire.Key
+	Record []byte
+	// AtAgent means that an agent holds the key, and casts its votes.
+	AtAgent bool
+}
+
 func begin(l *chain.Ledger, key wire.Signer, record []byte) (*signer.Session, error) {
+	return Admin{Key: key.Public(), Record: record}.begin(l, key)
+}
+
+func (a Admin) begin(l *chain.Ledger, key wire.Signer) (*signer.Session, error) {
 	if l == nil {
 		return nil, errors.New("the log has not been read yet")
 	}
-	r, err := decodeRecord(key.Public(), l.Scope().Log, record)
+	r, err := decodeRecord(a.Key, l.Scope().Log, a.Record)
 	if err != nil {
 		return nil, err
 	}
-	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now()}.Begin(l), nil
+	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now(), Sparing: a.AtAgent}.Begin(l), nil
 }
 
 // A Tap is what one button does.

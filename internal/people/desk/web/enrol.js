@@ -1,4 +1,5 @@
 // Making the key, and asking the admins to enrol it.
+import { signIn } from "./agent.js";
 import { el } from "./common/dom.js";
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
@@ -61,23 +62,33 @@ export async function enrol(invitation, { admin, log, restored }, done) {
 export function showLocked(done) {
   display(el("div.card",
     el("h3", "Unlock your approvals"),
-    el("p", "This browser is not paired with this desk. If you locked your key with a passkey, that opens it here too."),
-    action("button.good", "Unlock with my passkey", () => recover().then(done)),
-    el("p.muted", "If you locked it with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
+    el("p", "This browser is not paired with this desk. If you have a passkey, that lets it in."),
+    action("button.good", "Unlock with my passkey", async () => {
+      if (!(await signIn())) await recover();
+      done();
+    }),
+    el("p.muted", "If you locked your key with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
 }
 
 export const showNeedsLink = (why) => display(el("div.card", el("h3", "You need a new link"), el("p", sentence(why))));
 
-export function showRequest(request, key, spare) {
+// requestCard takes a greeting.
+export const requestCard = ({ request, key }, title, why) => el("div.card",
+  el("h3", title),
+  el("p", why),
+  el("code.request", request),
+  action("button.good", "Copy the line", () => navigator.clipboard.writeText(request)),
+  el("p", "Then phone each admin who approves it, and read them your key:"),
+  el("p.fingerprint", key.slice(0, 12)));
+
+export function showRequest(hello, spare) {
   spare.querySelector("details")?.setAttribute("open", "");
-  display(el("div.card",
-    el("h3", "Ask the admins to enrol your key"),
-    el("p", "Your key signs nothing until they have. Send this line to another admin. A key that they have retired needs a new link from your IT lead."),
-    el("code.request", request),
-    action("button.good", "Copy the line", () => navigator.clipboard.writeText(request)),
-    el("p", "Then phone each admin who approves it, and read them your key:"),
-    el("p.fingerprint", key.public.slice(0, 12))), spare);
+  display(requestCard(hello, "Ask the admins to enrol your key",
+    "Your key signs nothing until they have. Send this line to another admin. If they have retired this key, ask your IT lead for a new one."), spare);
 }
+
+export const successorCard = (successor) => successor && requestCard(successor, "Move to your agent's key",
+  "The key in this browser works until the admins have replaced it. Send this line to another admin.");
 
 // spareLink returns the card with the spare link, once the desk holds what that link opens.
 export async function spareLink() {

@@ -1,8 +1,9 @@
 // The page is a function of its address and the desk's last state, which it asks for again and again.
+import * as agent from "./agent.js";
 import * as answers from "./answers.js";
 import { showCards, showFinished } from "./cards.js";
 import { count, el, nothing } from "./common/dom.js";
-import { enrol, greet, pair, showLocked, showNeedsLink, showRequest, spareLink } from "./enrol.js";
+import { enrol, greet, pair, showLocked, showNeedsLink, showRequest, spareLink, successorCard } from "./enrol.js";
 import { followLog } from "./log.js";
 import * as passkey from "./passkey.js";
 import * as search from "./search.js";
@@ -18,6 +19,8 @@ const [above, cards, below, finished, spare] = [el("div.above"), el("div.cards")
 let screen, held, synced, passkeyID, signing;
 // installed names the signer that the desk had when this page was loaded.
 let installed;
+// atAgent means that the key is at the admin's agent, so that this browser has no record to keep and no votes to cast.
+let atAgent;
 let wake = () => {};
 
 // shown holds the cards of the last state, and trouble says why that may be out of date.
@@ -35,7 +38,7 @@ const redraw = () => drawCards().then(() => wake());
 const taps = { decide, recall: () => recall().then(redraw), forget: (note) => answers.forget(note).then(redraw) };
 
 async function drawCards() {
-  const answer = await unanswered();
+  const answer = atAgent ? undefined : await unanswered();
   const mark = (card) => (answer?.cards.includes(card.name) ? { ...card, unsent: { note: fate(answer), rejects: answer.taps[0].rejects, recalled: Boolean(answer.recalled) } } : card);
   const device = address().get("remove");
   const notes = (await answers.notes()).filter(({ name }) => !device || name === device);
@@ -44,19 +47,28 @@ async function drawCards() {
   showFinished(finished, past);
 }
 
-// decide signs one tap on each of some cards. It first calls back an unsent answer to any of those.
+const saySigning = () => alert("action", "plain", "signing…");
+
+// signHere first calls back an unsent answer to any of the cards.
+async function signHere(taps, answered) {
+  if ((await unanswered())?.cards.some((name) => answered.some((card) => card.name === name))) await recall().then(drawCards);
+  const lock = passkeyID ? (await passkey.unlock(passkeyID)).lock : await askPassphrase();
+  saySigning();
+  const withheld = await sign(lock, taps, answered, !address().has("remove"));
+  lend(lock);
+  return withheld;
+}
+
+// decide signs one tap on each of some cards. An agent's cards come one at a time.
 async function decide(taps, answered) {
   if (signing) throw new Error("wait until your last answer has been signed");
   signing = true;
   const about = answered.length > 1 ? count(answered.length, "change") : `“${answered[0].title}”`;
   try {
-    if ((await unanswered())?.cards.some((name) => answered.some((card) => card.name === name))) await recall().then(drawCards);
-    const lock = passkeyID ? (await passkey.unlock(passkeyID)).lock : await askPassphrase();
-    alert("action", "plain", "signing…");
-    const withheld = await sign(lock, taps, answered, !address().has("remove"));
-    lend(lock);
+    const withheld = await (atAgent ? agent.authorise(taps[0], answered[0], saySigning) : signHere(taps, answered));
     alert("action", "warn", withheld && `${about}: not everything could be signed yet: ${withheld}`);
   } catch (error) {
+    if (error.unsure) throw new Error(`${about}: ${error.message}`);
     const text = `${about}. Nothing was signed: ${explain(error)}`;
     if (error.outage) outage = { text, about };
     throw new Error(text);
@@ -71,7 +83,7 @@ async function showState(asked, state) {
   const { warnings, asides, alone, cards: waiting, found } = state;
   shown = waiting ?? [];
   followVotes(state, () => wake());
-  followLog(state);
+  if (!atAgent) followLog(state);
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", [alone, ...(warnings ?? [])].map((text) => text && el("p.warning", text)),
@@ -88,11 +100,19 @@ async function show(name, draw) {
   screen = name;
 }
 
-async function refresh() {
+// followLink reports whether the page's address is a link that still has a screen to show. It drops one that has been used.
+async function followLink() {
+  const link = address().get("passkey");
+  if (link) {
+    const key = await agent.invitedKey(link);
+    if (key) return show(link, () => agent.showPairing(link, key, () => wake())).then(() => true);
+    screen = synced = undefined;
+    history.replaceState(null, "", location.pathname);
+  }
   const invitation = address().get("pair");
   if (invitation) {
     const hello = await greet(invitation);
-    if (hello && !(await pair(invitation))) return show(invitation, () => enrol(invitation, hello, () => wake()));
+    if (hello && !(await pair(invitation))) return show(invitation, () => enrol(invitation, hello, () => wake())).then(() => true);
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
@@ -101,20 +121,31 @@ async function refresh() {
     synced = false;
     history.replaceState(null, "", location.pathname);
   }
-  let unsettled; // a desk that takes no record can still show a theft
-  if (!synced || (await unsent())) {
-    const { admin, signer } = await desk("hello");
-    installed ??= signer;
-    if (signer !== installed) return location.reload();
-    document.getElementById("whose").textContent = admin;
-    passkeyID = await get("passkey");
-    if (!synced) await recallIfSettled();
-    await sync().catch((error) => {
-      if (error.status === 422) unsettled = error;
-      else if (!error.final) throw error;
-    });
-    const card = el("div", await spareLink());
-    if (card.textContent !== spare.textContent) spare.replaceChildren(card);
+  return false;
+}
+
+// settle levels this browser's record with the desk's. It returns the error of a desk that takes no record, which can still show a theft.
+async function settle() {
+  passkeyID = await get("passkey");
+  if (!synced) await recallIfSettled();
+  return sync().catch((error) => {
+    if (error.status === 422) return error;
+    if (!error.final) throw error;
+  });
+}
+
+async function refresh() {
+  if (await followLink()) return;
+  let unsettled;
+  if (!synced || (!atAgent && (await unsent()))) {
+    const hello = await desk("hello");
+    installed ??= hello.signer;
+    if (hello.signer !== installed) return location.reload();
+    document.getElementById("whose").textContent = hello.admin;
+    atAgent = Boolean(hello.agent);
+    if (!atAgent) unsettled = await settle();
+    const extras = el("div", !atAgent && [successorCard(hello.successor), await spareLink()]);
+    if (extras.textContent !== spare.textContent) spare.replaceChildren(extras);
     synced = true;
     held = undefined;
   }
@@ -124,10 +155,10 @@ async function refresh() {
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;
   const state = response.json();
-  if (state.signer !== installed) return location.reload();
+  if (state.signer !== installed || Boolean(state.agent) !== atAgent) return location.reload();
   await show("cards", () => {
     display(above, cards, below, search.form, finished, spare);
-    warm().catch(() => {}); // a tap tries again, and says what is wrong
+    if (!atAgent) warm().catch(() => {}); // a tap tries again, and says what is wrong
   });
   await answers.learn(followed, state.fates);
   await showState(asked, state);
@@ -139,13 +170,13 @@ async function fail(error) {
   synced = false;
   if (error.status === 401) return show("locked", () => showLocked(() => wake()));
   if (error.status === 423) return show("needs link", () => showNeedsLink(error.message));
-  if (error.status === 403) return show("request", async () => showRequest((await desk("hello")).request, await get("key"), spare));
+  if (error.status === 403) return show("request", async () => showRequest(await desk("hello"), spare));
   return withConsequence(error.message);
 }
 
 async function withConsequence(cause) {
   const { unsent: kept, bundle, dismissals } = (await get("deposit")) ?? {};
-  const answer = kept && (bundle || dismissals) ? "Your answer is kept on this phone, and may not have arrived. Keep this page open. " : "";
+  const answer = !atAgent && kept && (bundle || dismissals) ? "Your answer is kept on this phone, and may not have arrived. Keep this page open. " : "";
   return `${cause}. ${answer}What is shown may be out of date`;
 }
 

@@ -1,8 +1,6 @@
 // A spare link brings a key under a passphrase back into a browser that has lost its storage. The desk keeps the
 // locked key sealed with the link's secret, which it never sees, so nobody can guess at the passphrase from its disk.
-
-const base64 = (bytes) => btoa(String.fromCharCode(...new Uint8Array(bytes)));
-const bytesOf = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
+import { base64, bytesOf } from "./bytes.js";
 
 async function cipherKey(secret) {
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(`qmesh/spare-key/1 ${secret}`));
