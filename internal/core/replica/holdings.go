@@ -160,10 +160,11 @@ func (r *Replica) nameTally(t chain.Tally) (items []item) {
 		}
 		return append(items, itemOf('d', t.Change, wire.Key{}))
 	}
-	for _, a := range t.Approvals {
-		items = append(items, itemOf('a', t.Change, sha256.Sum256(a.Sig[:])))
-	}
-	return items
+	return approvalItems(t)
+}
+
+func approvalItems(t chain.Tally) []item {
+	return lists.Map(t.Approvals, func(a chain.Approval) item { return itemOf('a', t.Change, sha256.Sum256(a.Sig[:])) })
 }
 
 // nameOrder names a complete order by the keys that it bars, so that it does

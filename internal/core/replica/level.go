@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 )
 
 // A levelling is one member's part in Level.
@@ -109,12 +110,13 @@ func (r *Replica) rollCallItems(items []item) []item {
 
 // noteLevel follows a direct answer. A summary that was cut to fit shows only that both hold the same. That of a
 // member who is behind shows nothing: its votes may be for entries that it can only offer once it has caught up.
-func (r *Replica) noteLevel(from wire.Key, theirs summary) {
+func (r *Replica) noteLevel(from wire.Key, m answer) {
 	g, asked := r.levelled[from]
+	theirs := m.Holds
 	if !asked || theirs.Length != r.length() {
 		return
 	}
-	covered := len(theirs.Items) < directItems && !exceeds(theirs.Items, r.holdings().items)
+	covered := len(theirs.Items) < directItems && !exceeds(lists.Without(theirs.Items, r.outdated(m.Objects)), r.holdings().items)
 	same := among(theirs.Items, r.holdings().wholeItem()) && !among(theirs.Items, unbriefedItem)
 	if covered || same {
 		g.level, g.levelAt, g.missed = true, r.now.Boot, 0
@@ -122,4 +124,16 @@ func (r *Replica) noteLevel(from wire.Key, theirs summary) {
 		r.levelled[from] = g
 		r.v.soon()
 	}
+}
+
+// outdated names those approvals in an answer that this device has no use for, since their change is decided.
+// Its own summary no longer shows them, and a light device that holds them never hears the last one.
+func (r *Replica) outdated(objects chain.Bundle) (items []item) {
+	objects, _ = objects.Unwrapped() // a malformed answer holds none
+	for _, t := range objects.Tallies {
+		if _, decided := r.ledger.Tally(t.Change); decided {
+			items = append(items, approvalItems(t)...)
+		}
+	}
+	return items
 }

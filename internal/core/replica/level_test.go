@@ -126,3 +126,29 @@ func TestAMemberIsAwareOnlyOnceItHoldsTheWithdrawals(t *testing.T) {
 	there.sync()
 	m.await("it is aware", 10*time.Second, aware)
 }
+
+// A light device stops following approvals, so it may never hear the last one.
+func TestAMemberIsLevelThoughItHoldsOnlySomeApprovalsOfADecidedChange(t *testing.T) {
+	m := newMeshIn(t, roster.LatestFormat, 2, 1)
+	here, there := m.start(gateway(1)), m.start(gateway(2)) // with no link
+	entry := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Suffix: "one.internal"}))
+	approve := func(d *device, admins ...int) {
+		d.take(records(m.org.Vote(entry.Entry, m.org.Admins[0])))
+		for _, admin := range admins {
+			tally, err := chain.SignApproval(m.org.Scope, m.org.Admins[admin], entry.IDs[0], chain.Approval{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			d.take(chain.Bundle{Tallies: []chain.Tally{tally}})
+		}
+	}
+	approve(here, 0, 1, 2, 3, 4)
+	approve(there, 0, 1, 2, 3)
+	m.await("it is level", time.Second, func() bool {
+		defer here.drain()
+		return len(here.Level(here.time(), []wire.Key{there.key}, 0)) == 1
+	})
+	if _, decided := there.Ledger().Tally(entry.IDs[0]); decided {
+		t.Fatal("it has heard the last approval, so this shows nothing")
+	}
+}

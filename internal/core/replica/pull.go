@@ -260,7 +260,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 		err = nil
 	}
 	if l == nil || m.Direct {
-		r.noteLevel(from, m.Holds)
+		r.noteLevel(from, m)
 		if useful && m.Holds.Length > r.length() {
 			r.hint, r.hintAt = from, r.now.Boot
 		}
