@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/wait"
 	"qmesh/internal/proof/lab/device"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
@@ -24,7 +25,7 @@ const (
 const thiefFlow = "thief"
 
 // Do carries out a step now, for this machine's devices, and returns when it is
-// done. It takes no notice of the step's At, Each, For or Stolen.
+// done. It takes no notice of the step's At, Each or For.
 func (l *Lab) Do(ctx context.Context, s scenario.Step) error {
 	l.mu.Lock()
 	s, err := l.Plan.Resolve(s)
@@ -32,10 +33,27 @@ func (l *Lab) Do(ctx context.Context, s scenario.Step) error {
 	if err != nil {
 		return err
 	}
-	if err = l.do(ctx, s); errors.Is(err, ErrNotRun) {
+	do := l.do
+	if s.Stolen {
+		do = l.removeStolen
+	}
+	if err = do(ctx, s); errors.Is(err, ErrNotRun) {
 		l.notRun(s, err)
 	}
 	return err
+}
+
+// removeStolen has a removal's devices send as thieves on each side of it, as a plan would.
+func (l *Lab) removeStolen(ctx context.Context, s scenario.Step) error {
+	for _, step := range []scenario.Step{{Do: scenario.Steal, On: s.On, Rate: s.Rate}, s} {
+		if err := l.do(ctx, step); err != nil {
+			return err
+		}
+		if err := wait.For(ctx, scenario.StolenFor); err != nil {
+			return err
+		}
+	}
+	return l.do(ctx, scenario.Step{Do: scenario.Behave, On: s.On, Stolen: true})
 }
 
 func (l *Lab) do(ctx context.Context, s scenario.Step) error {
