@@ -153,7 +153,9 @@ func (s *sitting) everySiteIsLevel(ctx context.Context, patient bool) bool {
 			return false
 		}
 	}
-	if !s.allAnswer(ctx, others, s.svc.Level) {
+	moment, cancel := context.WithTimeout(ctx, linkPatience) // the proposal waits for this, and does without it
+	defer cancel()
+	if !allAnswer(moment, others, s.svc.Level) {
 		return false
 	}
 	here, err = s.svc.Status(ctx) // Level has fetched any removal that they hold
@@ -173,10 +175,8 @@ func (s *sitting) otherDaemons(here wire.Key) (others []wire.Key) {
 	return others
 }
 
-// allAnswer reports whether a roll call of some devices is whole within a moment.
-func (s *sitting) allAnswer(ctx context.Context, keys []wire.Key, call func(context.Context, []wire.Key) ([]wire.Key, error)) bool {
-	ctx, cancel := context.WithTimeout(ctx, linkPatience)
-	defer cancel()
+// allAnswer reports whether a roll call of some devices is whole.
+func allAnswer(ctx context.Context, keys []wire.Key, call func(context.Context, []wire.Key) ([]wire.Key, error)) bool {
 	answered, err := call(ctx, keys)
 	return err == nil && len(answered) == len(keys)
 }

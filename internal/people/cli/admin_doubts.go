@@ -120,7 +120,7 @@ func (s *sitting) everyMemberIsAware(ctx context.Context) bool {
 		return false
 	}
 	others := s.otherDaemons(here.Key)
-	if len(others) > mostCalled || len(others) > 0 && !s.allAnswer(ctx, others, s.svc.Aware) {
+	if len(others) > mostCalled || len(others) > 0 && !allAnswer(ctx, others, s.svc.Aware) {
 		return false
 	}
 	grown := func() bool { return len(lists.Without(s.otherDaemons(here.Key), others)) > 0 }
