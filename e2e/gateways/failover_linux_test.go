@@ -65,6 +65,28 @@ func TestTrafficOutlivesEachFaultOfTheLeader(t *testing.T) {
 	x.stop()
 }
 
+// isolate takes a box off the switch until it has the shared address too. One that has stood still for a second
+// meanwhile may have been moved, and rightly takes nothing. If it says so, it is shown its LAN again first.
+func (c *clinic) isolate(b *box) (undo func()) {
+	c.t.Helper()
+	port, doubts := c.switchPort(b), rig.Warns("no partner has proved that this machine is on the clinic's LAN")
+	cut := func() { c.site.LAN.Run("ip", "link", "set", port, "nomaster") }
+	undo = func() { c.site.LAN.Run("ip", "link", "set", port, "master", "bridge0") }
+	cut()
+	ns.Eventually(c.t, "the shared address", func() error {
+		if b.holds() {
+			return nil
+		}
+		if doubts(b.Status()) {
+			undo()
+			c.ready()
+			cut()
+		}
+		return fmt.Errorf("%s does not have it", b.Name)
+	})
+	return undo
+}
+
 func TestOneLeadsWhereVRRPIsDroppedAndBothDoNoHarm(t *testing.T) {
 	t.Parallel()
 	c := newClinic(t)
@@ -74,11 +96,9 @@ func TestOneLeadsWhereVRRPIsDroppedAndBothDoNoHarm(t *testing.T) {
 	c.Change("rules", "add", "west", "network:hq -> "+subnet+" any")
 	c.strays["reached the other clinic's scanner"] = rig.Counter(machine(t, west, "other", scannerAt), "input", "ip daddr "+scannerAt)
 	_, idle := c.ready()
-	port := c.switchPort(idle)
-	c.site.LAN.Run("ip", "link", "set", port, "nomaster")
-	c.awaitHolding(idle, true)
+	rejoin := c.isolate(idle)
 	meanwhile := rig.StartTransfer(t, c.records.Host, c.unique+":104")
-	c.site.LAN.Run("ip", "link", "set", port, "master", "bridge0")
+	rejoin()
 	c.ready()
 	if meanwhile.Advances(t); meanwhile.Stop() != nil {
 		t.Error("the return of the box that stood by ended a connection")
