@@ -233,28 +233,6 @@ func TestAChangeThatAThawDecidesHasItsVotersWhereTheyWereSeen(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
-	for _, c := range []struct {
-		first, entries int
-		unknown        bool
-	}{{0, 0, false}, {2, 0, true}, {2, 200, true}} {
-		d := newDeviceIn(t, 3)
-		d.now = time.Now().Unix()
-		d.sign(d.Admins[c.first : c.first+3]...)
-		n := chaintest.Child(d.Head, d.Remove(phone))
-		news := chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[2:]...)}}
-		if c.entries > 0 {
-			d.Accept(n)
-			d.Fill(c.entries, 0)
-			news = d.Checkpoint()
-		}
-		d.take(news)
-		if r := d.logged(); r.SignersUnknown != c.unknown || r.CutOff.IsZero() {
-			t.Errorf("%+v gives %+v", c, r)
-		}
-	}
-}
-
 func TestCatchingUpKeepsTheDecidersOfWhatWasLoggedBefore(t *testing.T) {
 	d := newDevice(t)
 	d.now = time.Now().Unix()
@@ -265,22 +243,6 @@ func TestCatchingUpKeepsTheDecidersOfWhatWasLoggedBefore(t *testing.T) {
 	d.Fill(200, 0)
 	d.take(d.Checkpoint())
 	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
-}
-
-func TestCatchingUpKeepsTheDecidersOfARemovalThatWasSavedHere(t *testing.T) {
-	d := newDeviceIn(t, 3)
-	d.now = time.Now().Unix()
-	n := chaintest.Child(d.Head, d.Remove(phone))
-	for _, admin := range d.Admins[:3] {
-		d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, admin)}})
-	}
-	d.Accept(n)
-	d.Fill(200, 0)
-	d.take(d.Checkpoint())
-	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
-	for pair, err := range d.disk.Scan(comparedPrefix) {
-		t.Errorf("%s is left (%v)", pair.Key, err)
-	}
 }
 
 func TestAWordThatComesWithTheOrderKeepsItsTime(t *testing.T) {

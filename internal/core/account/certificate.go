@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// From format 4 on a removal's certificate says who decided it and when. It is stored once, however many keys it removes.
+// A removal's certificate says who decided it and when. It is stored once, however many keys it removes.
 
 const certificatePrefix = "account/certificate/"
 

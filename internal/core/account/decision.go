@@ -18,14 +18,14 @@ import (
 // is logged, and the withdrawals later.
 type Decision struct {
 	Version int `cbor:"1,keyasint"`
-	// Time is in Unix milliseconds, by the device's clock. Orders is empty if the device first heard of the removal from an entry
-	// with its quorum, and so may Time be.
+	// Time is in Unix milliseconds, by the device's clock. It may be 0 if the device first heard of the removal from the log.
+	// Only earlier releases noted Orders, which do not tell an admin's decision from its vote to log one.
 	Time        int64              `cbor:"2,keyasint,omitzero"`
 	Orders      []chain.Order      `cbor:"3,keyasint,omitempty"`
 	Withdrawals []chain.Withdrawal `cbor:"4,keyasint,omitempty"`
-	// Signing is nil if an earlier release noted the orders. It is stored apart.
+	// Signing may come with Orders. It is stored apart.
 	Signing *Signing `cbor:"5,keyasint,omitempty"`
-	// Certificate takes the place of Orders and Signing from format 4 on. It is stored apart, under its id.
+	// Certificate takes the place of Orders and Signing. It is stored apart, under its id.
 	Certificate   chain.RemovalCertificate `cbor:"6,keyasint,omitzero"`
 	CertificateID wire.Hash                `cbor:"7,keyasint,omitzero"`
 	// Apart is set only on disk, where it names the Withdrawals that are stored by themselves.
@@ -38,8 +38,6 @@ type Decision struct {
 const (
 	version        = 1
 	decisionPrefix = "account/decision/"
-	// maxNoted bounds the bytes of decisions with Orders that one piece of news writes, since each key of a long list gets the whole list.
-	maxNoted = 1 << 20
 )
 
 // Verify checks every signature in a decision that another device supplied, and that each bears on key.
@@ -139,9 +137,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
-	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news, now))
-	listed, begun := map[wire.Key]bool{}, map[wire.Key]Decision{}
-	maps.Copy(listed, lists.Set(keys))
+	keys, listed := slices.Clone(news.Barred), lists.Set(news.Barred)
 	certified := noteCertificates(news, &notes)
 	later := slices.SortedFunc(maps.Keys(certified), wire.Key.Compare)
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
@@ -153,44 +149,38 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 		}
 	}
 	long := longWithdrawals{}
-	for i, size := 0, 0; i < len(keys) && size < maxNoted; i++ {
-		d, err := long.readNote(disk, keys[i])
+	for i, key := range keys {
+		d, err := long.readNote(disk, key)
 		if err != nil {
 			return nil, err
 		}
-		barredNow := i < len(news.Barred)
-		id, byCertificate := certified[keys[i]]
-		if barredNow && (byCertificate || secondHand[keys[i]]) {
+		id, byCertificate := certified[key]
+		if barredNow := i < len(news.Barred); barredNow && (byCertificate || lists.Has(l.Unlogged(), key)) {
 			d.Time = now.UnixMilli()
 		}
 		if len(d.Orders) == 0 {
 			d.CertificateID = cmp.Or(d.CertificateID, id)
 		}
-		if d = d.With(l, keys[i]); barredNow && len(d.Orders) > 0 {
-			d.Time = now.UnixMilli()
-			begun[keys[i]] = d
-		}
-		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 || byCertificate {
-			data := long.part(d, &notes).stored()
-			notes.Put(decisionPrefix+keys[i].String(), data)
-			if len(d.Orders) > 0 {
-				size += len(data)
-			}
+		if d = d.withWords(l, key); d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 || byCertificate {
+			notes.Put(decisionPrefix+key.String(), long.part(d, &notes).stored())
 		}
 	}
-	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, l, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
-	err = errors.Join(err, noteSignings(disk, l, news, now, begun, &notes))
-	return notes, err
+	return notes, errors.Join(noteEntries(disk, l, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
 }
 
-// With adds what a ledger holds on a key: its certificate or its orders, if d tells of no bar and the log has yet to remove it, and each admin's last word that says no.
+// With adds what a ledger holds on a key: its certificate, or else its orders until the log removes it, and each admin's last word that says no.
 func (d Decision) With(l *chain.Ledger, key wire.Key) Decision {
-	_, logged := l.Roster().Removed(key) // its orders may then be those of the entry's voters
-	if d.Version = version; l.Head().Header.Format >= chain.CertificateFormat || l.Certificates(key) != nil {
+	_, logged := l.Roster().Removed(key)
+	if l.Head().Header.Format >= chain.CertificateFormat || l.Certificates(key) != nil {
 		d = d.withCertificate(l, key)
-	} else if len(d.Orders) == 0 && d.Time == 0 && !logged {
+	} else if len(d.Orders) == 0 && !logged {
 		d.Orders = l.OrdersFor(key)
 	}
+	return d.withWords(l, key)
+}
+
+func (d Decision) withWords(l *chain.Ledger, key wire.Key) Decision {
+	d.Version = version
 	held := l.WithdrawalsFor(key)
 	forgotten := slices.DeleteFunc(slices.Clone(d.Withdrawals), func(old chain.Withdrawal) bool {
 		return slices.ContainsFunc(held, func(w chain.Withdrawal) bool { return w.Admin == old.Admin })

@@ -94,21 +94,6 @@ func Accepted(disk store.Reader, position uint64) (time.Time, error) {
 	return Instant(a.Time), err
 }
 
-// lastAccepted returns when this device last accepted an entry, in Unix milliseconds.
-func lastAccepted(disk store.Reader) (last int64, _ error) {
-	for pair, err := range disk.Scan(acceptedPrefix) {
-		if err != nil {
-			return 0, err
-		}
-		a, err := wire.DecodeStored[acceptance](pair.Key, pair.Value, version)
-		if err != nil {
-			return 0, err
-		}
-		last = max(last, a.Time)
-	}
-	return last, nil
-}
-
 // Carried reports whether an accepted entry may only carry a change that an earlier quorum decided, and returns that one's votes if they are known.
 // A thaw carries what the freeze held up, so without a note only its retirements are known to be its voters' own.
 func Carried(disk store.Reader, h *chain.Header, c *roster.Change) (carried bool, savedBy []chain.Vote, _ error) {

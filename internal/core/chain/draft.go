@@ -34,10 +34,6 @@ type Proposal struct {
 	// CanWait names the changes that are left for a later entry, the last first, while all together exceed MaxCargo.
 	// A thaw also leaves those that are Crowded.
 	CanWait []wire.Hash
-	// Handover names the unlogged removals, and Signed holds the signatures on them.
-	// They are used only if the admins change.
-	Handover []wire.Key
-	Signed   []Order
 	// Proofs makes an opener a thaw.
 	Proofs []Proof
 	// Reseat makes an opener a motion, and any other entry its parent's confirmation.
@@ -73,14 +69,6 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
 	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
 	n := parent.Extend(h, body)
-	if n.admins != parent.admins && len(p.Handover) > 0 && n.Header.Format < CertificateFormat {
-		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
-		n = parent.Extend(h, body)
-	}
-	if n.LowersQuorum() {
-		body.Withdrawn = lists.Filter(l.withdrawnOrders(), func(w Withdrawal) bool { return n.judges.isAdmin(w.Admin) })
-		n = parent.Extend(h, body)
-	}
 	if err := n.Header.checkShape(); err != nil {
 		return Entry{}, err
 	}

@@ -156,10 +156,9 @@ func TestStandingFindsTheMostThatFit(t *testing.T) {
 
 func TestAnEntryThatLowersTheQuorumNamesWithdrawals(t *testing.T) {
 	o := chaintest.New(chaintest.Spec{Format: 3, Admins: 9, K: 6, Devices: chaintest.Clinics(4, 3)})
-	desk, stale, victim := newDevice(t, o, gateway), newDevice(t, o, laptop), keys(o, phone)
-	desk.take(no(o, phone, o.Admins[0]))
+	stale, victim := newDevice(t, o, laptop), keys(o, phone)
 	lower := o.Change(roster.Change{Quorum: new(5)})
-	e := must(desk.Draft(chain.Proposal{Parent: o.Head.Hash, Changes: []roster.Change{lower}}))
+	e := o.Head.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, chain.Body{Changes: []roster.Change{lower}, Withdrawn: no(o, phone, o.Admins[0]).Withdrawals}).Entry
 	body := must(e.Open())
 	body.Withdrawn[0].Admin = o.Admins[1].Public()
 	stale.refuse(records(o.Vote(o.Head.Extend(e.Header, body).Entry, o.Admins[2])), wire.ErrForged)

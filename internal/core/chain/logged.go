@@ -55,11 +55,6 @@ func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
 			orders = append(orders, l.lately.orders[i])
 		}
 	}
-	for _, n := range l.nodes { // a device that is behind the switch may read no certificate
-		if from <= l.switchedAt && n.judges.Switched && len(n.Removes) > 0 && n.Quorate() {
-			orders = append(orders, orderIn(n.Removes, n.Votes))
-		}
-	}
 	return orders
 }
 

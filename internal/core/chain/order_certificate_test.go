@@ -201,9 +201,6 @@ func TestRemovalsCrossTheSwitchBothWays(t *testing.T) {
 	switched.take(file)
 	dark.take(switched.take(orders(o.Order(keys(o, straddling), o.Admins[4:6]...), o.Order(keys(o, later), o.Admins[1:6]...))).Urgent)
 	dark.expectBarred(true, keys(o, straddling, later)...)
-	if legible := dark.Legible(dark.Pending()); len(legible.Removals) > 0 || slices.ContainsFunc(legible.Orders, chain.Order.Named) {
-		t.Error("it would put format 4 into messages that its neighbours must read")
-	}
 	dark.catchUp(switched, 1<<20)
 	switched.take(chain.Bundle{Removals: dark.Pending().Removals})
 	switched.expectBarred(true, keys(o, phone, tablet, straddling, later)...)

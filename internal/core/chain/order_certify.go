@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/removal"
+	"qmesh/internal/core/removal/format3"
 )
 
 // This file says what a ledger does with removals' certificates. It obeys and passes on every one that is valid.
@@ -74,7 +75,9 @@ func (l *Ledger) reviewJudges() {
 		}
 	}
 	l.tenure, l.judges = now, &removal.Judges{Open: removal.Open(all, max(now.closedBy, switched.judgedBy), l.Roster().KeptOpen()...)}
-	l.switchedAt = switched.position
+	if l.switchedAt = switched.position; !l.certifies() {
+		l.judges.Open = format3.Open(all)
+	}
 	for _, a := range all {
 		if switched.position > 0 && a.Position == switched.judgedBy {
 			l.judges.Unnamed = a
@@ -169,7 +172,7 @@ func (l *Ledger) lacks(key wire.Key, deciding bool) bool {
 	if held := l.book.certified[key]; held != nil && held.valid {
 		return deciding && !held.deciding
 	}
-	return !has(l.book.unlogged, key) && !l.logged(key)
+	return (deciding || !has(l.book.unlogged, key)) && !l.logged(key) // an order of format 3 may have come first
 }
 
 func (l *Ledger) gains(c RemovalCertificate) bool {
@@ -372,22 +375,4 @@ func (l *Ledger) Uncertified() []Order {
 		return held != nil && held.valid && held.deciding || l.logged(key)
 	}
 	return slices.DeleteFunc(l.Orders(), func(o Order) bool { return lists.Every(o.Keys, spent) })
-}
-
-// Legible leaves format 4's signatures out of a bundle whose reader may know only format 3, and would refuse all of it.
-// That is so if the bundle brings the switch, or this ledger has yet to see the switch. They then travel in messages of their own.
-func (l *Ledger) Legible(b Bundle) Bundle {
-	switches := func(r Record) bool { return r.Entry.Header.Position == l.switchedAt }
-	if !l.Empty() && !l.certifies() || slices.ContainsFunc(b.Records, switches) {
-		b.Orders, b.Removals = removal.Keeping(b.Orders, Signature.Unnamed), nil
-	}
-	return b
-}
-
-// Illegible returns the signatures in some orders that Legible leaves out.
-func (l *Ledger) Illegible(orders []Order) []Order {
-	if l.Empty() || l.certifies() {
-		return nil
-	}
-	return removal.Keeping(orders, Signature.Named)
 }

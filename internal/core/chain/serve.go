@@ -257,7 +257,6 @@ func (l *Ledger) Export(history bool) Bundle {
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}
-	b.wrap()
 	b.Checkpoint.Trail = l.trail(0, l.head.Header.Position)
 	// A device at an earlier head may hold other parts than an empty one does.
 	b.Checkpoint.Parts = l.Roster().AllParts()

@@ -11,10 +11,13 @@ import (
 // A tool refuses a whole snapshot for one entry or signature of a format that it cannot read, and could then not sign a removal.
 // So while the switch waits, those travel as tallies do. That tool sees what a daemon of its own release would show it.
 
+// previousFormat is the newest that the previous release reads.
+const previousFormat = 5
+
 // switchSet marks what is hidden of one format. A release knows only the marks of the formats that it reads.
 func switchSet(format uint64) wire.Hash { return wire.Digest("switch/1", format-CertificateFormat) }
 
-// A waitingSwitch is the entries and signatures of a format that the log has yet to accept.
+// A waitingSwitch is the entries and signatures of a format that the log has yet to accept. Only earlier releases hide Orders and Removals.
 type waitingSwitch struct {
 	Records  []Record             `cbor:"1,keyasint,omitempty"`
 	Orders   []Order              `cbor:"2,keyasint,omitempty"`
@@ -22,21 +25,16 @@ type waitingSwitch struct {
 	Tallies  []Tally              `cbor:"4,keyasint,omitempty"`
 }
 
-// ForAnyTool returns a snapshot in a form that every release which reads the accepted log can load.
+// ForAnyTool returns a snapshot in a form that the previous release can load too, if it reads the accepted log.
 func (l *Ledger) ForAnyTool(b Bundle) Bundle {
-	for format := uint64(roster.MaxFormat); format > max(l.head.Header.Format, HeardFormat); format-- {
+	for format := uint64(roster.MaxFormat); format > max(l.head.Header.Format, previousFormat); format-- {
 		later := func(r Record) bool { return r.Entry.Header.Format == format }
 		hidden := waitingSwitch{Records: lists.Filter(b.Records, later)}
 		b.Records = slices.DeleteFunc(slices.Clone(b.Records), later)
-		if format == CertificateFormat {
-			hidden.Orders, hidden.Removals = l.Illegible(b.Orders), b.Removals
-			b = l.Legible(b)
-		} else {
-			onlyLater := func(t Tally) bool { return l.earliestFormat(t.Change) == format }
-			hidden.Tallies = lists.Filter(b.Tallies, onlyLater)
-			b.Tallies = slices.DeleteFunc(slices.Clone(b.Tallies), onlyLater)
-		}
-		if len(hidden.Records)+len(hidden.Orders)+len(hidden.Removals)+len(hidden.Tallies) > 0 {
+		onlyLater := func(t Tally) bool { return l.earliestFormat(t.Change) == format }
+		hidden.Tallies = lists.Filter(b.Tallies, onlyLater)
+		b.Tallies = slices.DeleteFunc(slices.Clone(b.Tallies), onlyLater)
+		if len(hidden.Records)+len(hidden.Tallies) > 0 {
 			b.Locks = append(slices.Clip(b.Locks), Certificate{Ballot: Ballot{Set: switchSet(format)}, Signers: wire.Encode(hidden)})
 		}
 	}

@@ -35,16 +35,7 @@ func (l *Ledger) orderDepth(lacks uint64) uint64 {
 	return near
 }
 
-// wrap hides each withdrawal in a lock of no voucher set. A release that reads
-// only format 1 passes over such a lock and obeys the file's orders. It would refuse a field that it lacks.
-func (b *Bundle) wrap() {
-	for _, w := range b.Withdrawals {
-		b.Locks = append(b.Locks, Certificate{Signers: wire.Encode(w)})
-	}
-	b.Withdrawals = nil
-}
-
-// unwrapped returns the bundle's withdrawals, with any that wrap has hidden.
+// unwrapped returns the bundle's withdrawals, with those that earlier releases hid in locks of no voucher set.
 func (b *Bundle) unwrapped() []Withdrawal {
 	all := slices.Clip(b.Withdrawals)
 	for _, c := range b.Locks {

@@ -177,16 +177,6 @@ func TestLastWordsAreTheSameInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestAnExportInFormat1HasNoNewField(t *testing.T) {
-	o := chaintest.New(chaintest.Spec{Admins: 9, Format: 1, Devices: chaintest.Clinics(4, 3)})
-	d, other := newDevice(t, o, laptop), emptyDevice(t, o, gateway, chain.Pin{})
-	d.take(no(o, phone, o.Admins[0]))
-	file := d.Export(false)
-	if other.take(file); len(file.Withdrawals) > 0 || !other.Withdrew(o.Admins[0].Public(), o.Key(phone)) {
-		t.Errorf("the file has %d withdrawals in the open, and its reader holds %d", len(file.Withdrawals), len(other.Withdrawals()))
-	}
-}
-
 func TestLimitsOnOrdersAndWithdrawals(t *testing.T) {
 	o := cheapOrg()
 	d, long := newDevice(t, o, laptop), make([]wire.Key, chain.MaxOrderList+1)
@@ -288,5 +278,14 @@ func TestAnExportLoadsPastAnEntryThatNoQuotaCovers(t *testing.T) {
 	b.Records = append(b.Records, o.Vote(seat.Entry, o.Admins...), o.Vote(waiting.Entry, o.Admins[0]), o.Vote(last.Entry, o.Signer("newcomer")))
 	if tool, err := chain.Load(b, o.Scope.Scheme); err != nil || len(tool.Nodes()) != 2 {
 		t.Fatalf("the entries before it did not load: %v", err)
+	}
+}
+
+func TestAWithdrawalThatAnEarlierReleaseHidInALockIsRead(t *testing.T) {
+	o := orgIn(1)
+	d := newDevice(t, o, laptop)
+	d.take(chain.Bundle{Locks: []chain.Certificate{{Signers: wire.Encode(no(o, phone, o.Admins[0]).Withdrawals[0])}}})
+	if len(d.Withdrawals()) != 1 {
+		t.Errorf("it holds %v", d.Withdrawals())
 	}
 }

@@ -235,12 +235,7 @@ func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bund
 	b.Removals = lists.Filter(b.Removals, func(c chain.RemovalCertificate) bool { return !among(theirs, massItem(c.Keys())) })
 	lacked := func(o chain.Order) bool { return exceeds(r.nameOrder(o, nil).items, theirs) }
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
-	deciding, err := account.Deciding(r, r.ledger, b.Orders)
-	if err != nil {
-		r.problem(err)
-	}
-	loose := append(r.ledger.Illegible(r.holdings().pending.Orders), r.ledger.SuspendingOrders(r.ledger.Suspended())...)
-	return append(r.urgentMessages(chain.Bundle{Orders: deciding}, nil), r.urgentMessages(b, lists.Filter(loose, lacked))...)
+	return r.urgentMessages(b, lists.Filter(r.ledger.SuspendingOrders(r.ledger.Suspended()), lacked))
 }
 
 // addLogged adds to a bundle what removes the keys of an accepted entry, given the order in its votes.

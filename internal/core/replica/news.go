@@ -63,7 +63,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	}
 	r.spreadWithdrawals(from, news)
 	final := r.urgentMessages(news.Urgent, nil)
-	loose := r.urgentMessages(chain.Bundle{}, append(r.ledger.Illegible(news.Fresh.Orders), news.Suspending...))
+	loose := r.urgentMessages(chain.Bundle{}, news.Suspending)
 	for i, b := range slices.Concat(final, loose) {
 		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)

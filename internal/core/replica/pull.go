@@ -215,7 +215,7 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 		proposals := m.Direct || !r.onlyOutcomes(r.link(from))
 		r.holdings().packBeyond(&p, m.Holds.Items, proposals && m.Holds.Length <= r.length())
 	}
-	reply := answer{Objects: abridgeFor(r.ledger.Qualify(r.ledger.Legible(p.Bundle)), m.Holds.Items).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
+	reply := answer{Objects: abridgeFor(r.ledger.Qualify(p.Bundle), m.Holds.Items).Wrapped(), Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
 	if m.Direct {
 		reply.Holds.Items = r.rollCallItems(reply.Holds.Items)
 	}

@@ -184,7 +184,7 @@ func (r *Replica) pushBatchTo(l *link, body []byte) {
 
 func (r *Replica) pushMessage(b chain.Bundle) []byte {
 	b.Log = r.cfg.Scope.Log
-	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: abridge(r.ledger.Qualify(r.ledger.Legible(b))).Wrapped()}))
+	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: abridge(r.ledger.Qualify(b)).Wrapped()}))
 }
 
 func (r *Replica) push(l *link, body []byte, limit int) {

@@ -12,12 +12,12 @@ import (
 )
 
 func TestAnExportHidesARejectedSwitchFromEarlierReleasesOnly(t *testing.T) {
-	m := newMeshIn(t, 4, 1, 2)
+	m := newMeshIn(t, 5, 1, 2)
 	g, admin := m.start(gateway(1)), m.org.Admins[0]
-	entry := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Format: 5}))
+	entry := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Format: 6}))
 	g.voteInTurn(entry, g.time().Wall, admin)
 	holds := func(b chain.Bundle) bool {
-		return slices.ContainsFunc(b.Records, func(r chain.Record) bool { return r.Entry.Header.Format == 5 })
+		return slices.ContainsFunc(b.Records, func(r chain.Record) bool { return r.Entry.Header.Format == 6 })
 	}
 	check := func(rejected bool) {
 		for _, what := range []replica.What{replica.Everything, replica.History} {

@@ -4,18 +4,21 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
+// An earlier release's orders name no quorum, so they would count towards the clinic's smaller one.
 func TestSigningAtASiteThatIsBehindBarsOnlyWhatWasAskedFor(t *testing.T) {
 	const thief = "clinic-1-device-2"
 	w := newWorldIn(t, 3, 9, 0)
 	clinic, five := w.mesh.Clone(), []int{1, 2, 3, 4, 5}
 	w.land(roster.Change{Quorum: new(6)}, five...)
-	w.approve(w.mesh, w.propose(1, w.mesh, w.remove(laptop)), five[1:]...)
 	for _, admin := range five {
-		w.propose(admin, w.mesh.Clone(), w.remove(thief)) // which reaches nobody
+		w.begin(admin, w.mesh)
+		r := w.records[admin]
+		r.Authority, r.Orders = nil, []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(admin)), w.org.Order(w.remove(thief).Remove, w.key(admin))}
 		_, _ = w.tryPropose(admin, clinic, signer.Proposal{Change: w.remove(thief)})
 		_ = w.tryApprove(admin, clinic, "")
 	}

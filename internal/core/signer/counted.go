@@ -19,7 +19,7 @@ func (s *Session) completes(more []wire.Key) []wire.Key {
 		return keys
 	}
 	for _, r := range s.Ledger.RemovalsOf(lists.SortedSet(slices.Concat(more, s.rules.Joins()))) {
-		if len(s.cosigners(r))+1 >= max(r.Needs, s.knownQuorum()) && !s.Ledger.Barred(r.Key) {
+		if len(s.cosigners(r))+1 >= max(r.Needs, s.Record.Authority.K) && !s.Ledger.Barred(r.Key) {
 			keys = append(keys, r.Key)
 		}
 	}
@@ -29,14 +29,6 @@ func (s *Session) completes(more []wire.Key) []wire.Key {
 // cosigners returns the admins beside whose signatures a new one of this admin's would count.
 func (s *Session) cosigners(r chain.Removal) []wire.Key {
 	return lists.Filter(r.Signers, func(admin wire.Key) bool { return admin != s.rules.Self && !s.Ledger.Disqualified(admin) })
-}
-
-// knownQuorum returns the quorum that this admin's signatures name, or 0.
-func (s *Session) knownQuorum() int {
-	if s.Record.Authority == nil {
-		return 0
-	}
-	return s.Record.Authority.K
 }
 
 // announce says that signing cuts some keys off, and with whose signatures.

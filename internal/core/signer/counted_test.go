@@ -200,36 +200,3 @@ func TestARetirementThatMissedARejectionIsProposedAfresh(t *testing.T) {
 		t.Error("the device is suspended again")
 	}
 }
-
-func TestInFormat4ARetirementWaitsUntilItUndoesNoRejection(t *testing.T) {
-	for _, helper := range []int{1, 7} {
-		w := newWorldIn(t, 4, 9, 0)
-		w.quarantine(texted)
-		alarm := w.propose(1, w.mesh, w.remove(texted))
-		w.reject(alarm, 2, 3, 4, 5, 6)
-		refusal := func() error {
-			s := w.begin(2, w.mesh)
-			item, err := s.Prepare(signer.Proposal{Change: w.retiring(6)})
-			w.must(err)
-			return s.Misapplied(item)
-		}
-		if err := refusal(); err == nil || !strings.Contains(err.Error(), "admin1 run 'qmesh reject "+alarm) {
-			t.Fatalf("the proposer is told %v", err)
-		}
-		w.reject(alarm, helper)
-		w.must(refusal())
-		if w.land(w.retiring(6), 2, 3, 4, 5, 7); len(w.mesh.Suspended()) > 0 {
-			t.Errorf("admin%d did as told, and the device is suspended again", helper)
-		}
-	}
-}
-
-// This passes while its fault shows.
-func TestKnownIssueInFormat4ASuspensionReturnsWhenARejecterRetires(t *testing.T) {
-	w := newWorldIn(t, 4, 9, 0)
-	w.quarantine(texted)
-	w.reject(w.propose(1, w.mesh, w.remove(texted)), 2, 3, 4, 5, 6)
-	if w.land(w.retiring(6), 2, 3, 4, 5, 7); len(w.mesh.Suspended()) == 0 {
-		t.Error("if the bug is gone, take it out of the known issues")
-	}
-}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -49,8 +48,8 @@ func (b *board) misapplied(item Item, q *queue) error {
 		return nil
 	}
 	beside := func() []Item { return q.items }
-	if err := cmp.Or(b.outlastsALeaver(c, q), b.losesARelease(c), b.missesItsHome(item, q),
-		b.endsAPairTooSoon(item, q), missesASeat(b.Tip.Roster, &c), b.endsARenewal(item, beside), b.crossesInAnOldFormat(item, beside)); err != nil {
+	if err := cmp.Or(b.awaitsTheSwitch(&c, q), b.outlastsALeaver(c, q), b.losesARelease(c), b.missesItsHome(item, q),
+		b.endsAPairTooSoon(item, q), missesASeat(b.Tip.Roster, &c), b.endsARenewal(item, beside)); err != nil {
 		return err
 	}
 	if len(c.Remove) > 0 || c.Seen == 0 {
@@ -67,7 +66,7 @@ func (b *board) misapplied(item Item, q *queue) error {
 // AdviseAgainst says of each Misapplied one among some waiting items why it is refused, and makes rejecting it the next step.
 func AdviseAgainst(l *chain.Ledger, waiting, items []Item) {
 	b := read(safety.Read(l), names{})
-	q := b.newQueue(lists.Filter(waiting, Item.competes))
+	q := b.newQueue(waiting)
 	for i := range items {
 		if err := b.misapplied(items[i], q); err != nil {
 			items[i].say("It cannot be approved: %v.", err)

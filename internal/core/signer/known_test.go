@@ -56,70 +56,12 @@ func TestTheFormerQuorumStillRemovesADeviceAtASiteThatMissedTheRise(t *testing.T
 	}
 }
 
-func TestADeviceThatClaimsToHaveObeyedAFormerQuorumIsStillFollowed(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 0)
-	w.signAgainst(w.mesh, 9)
-	w.raiseToSeven()
-	w.signAgainst(w.mesh, 1, 2, 3, 4)
-	if _, _ = w.mesh.Add(chain.Bundle{Orders: w.mesh.Orders()}); !w.mesh.Barred(w.org.Key(texted)) {
-		t.Fatal("the claim is no longer enough: take this out of the known issues")
-	}
-}
-
 // inFormat returns a world whose log starts in an earlier format.
 func inFormat(t *testing.T, format uint64) *world {
 	w := newWorld(t, 9, 0)
 	w.org = chaintest.New(chaintest.Spec{Admins: 9, Format: format, Devices: chaintest.Clinics(4, 4), Cheap: true})
 	w.mesh = w.org.Ledger()
 	return w
-}
-
-func (w *world) expectStandsOnlyAt(clinic *chain.Ledger) {
-	w.Helper()
-	w.sync(clinic)
-	if removal, _ := clinic.Removal(w.org.Key(texted)); !removal.Outdated || w.mesh.Barred(removal.Key) {
-		w.Fatalf("the clinic has %+v: take this out of the known issues", removal)
-	}
-}
-
-func TestAnOrderAtASiteThatMissedFormat3AndARiseStillStandsOnlyThere(t *testing.T) {
-	w := inFormat(t, 2)
-	clinic := w.mesh.Clone()
-	w.land(roster.Change{Format: 3}, 1, 2, 3, 4, 5)
-	w.raiseToSeven()
-	w.signAgainst(clinic, 5, 6, 7, 8, 9)
-	w.expectStandsOnlyAt(clinic)
-}
-
-func TestLeavingFormat1StillDropsAHandover(t *testing.T) {
-	w := inFormat(t, 1)
-	w.signAgainst(w.mesh, 9)
-	clinic := w.mesh.Clone()
-	retirement := roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}} // which only an earlier release proposes in format 1
-	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Changes: []roster.Change{retirement}, Handover: []wire.Key{w.org.Key(texted)}})
-	w.must(err)
-	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(e, w.org.Admins[:5]...)}})
-	w.must(err)
-	w.seal()
-	w.signAgainst(clinic, 5, 6, 7, 8)
-	w.land(roster.Change{Format: 3}, 1, 2, 3, 4, 6)
-	w.expectStandsOnlyAt(clinic)
-}
-
-func TestSingleTextsFromASiteThatMissedADipStillAddUpToIt(t *testing.T) {
-	w, clinic := dipAtHeadOffice(t, 3)
-	_, _ = w.mesh.Add(clinic.Export(false))
-	key := w.org.Key(texted)
-	var lines []string
-	for _, admin := range w.org.Admins[:5] {
-		lines = append(lines, signer.Text(clinic, key, chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{key}, admin)}})...)
-	}
-	if w.mesh.Barred(key) {
-		t.Fatal("the file alone has removed it")
-	}
-	if barred, _ := w.read(w.mesh, lines); !barred {
-		t.Fatal("five of six no longer remove it: take this out of the known issues")
-	}
 }
 
 func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
@@ -151,16 +93,6 @@ func correctionHolds(t *testing.T, pass func(w *world, edit string)) bool {
 		t.Fatalf("the correction has not landed\n%s", w)
 	}
 	return w.tagged(laptop, "staff")
-}
-
-func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
-	w, clinic := dipAtHeadOffice(t, 3)
-	for _, r := range w.mesh.Answer(clinic.Want(), 1<<24).Records {
-		_, _ = clinic.Add(chain.Bundle{Records: []chain.Record{r}})
-	}
-	if !clinic.Barred(w.org.Key(texted)) {
-		t.Fatal("five of six no longer remove it: take this out of the known issues")
-	}
 }
 
 // This is a limit, and is why key files and approval pages keep a copy of the log beside the record.

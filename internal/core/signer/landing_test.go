@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/core/signer/safety"
 )
@@ -56,7 +57,7 @@ func TestAnApprovedChangeLands(t *testing.T) {
 // withApprovals returns a world whose log has them.
 func withApprovals(t testing.TB, admins, k int) *world {
 	w := newWorld(t, admins, k)
-	w.org = chaintest.New(chaintest.Spec{Admins: admins, K: k, Format: chain.ApprovalFormat, Devices: chaintest.Clinics(4, 4), Cheap: true})
+	w.org = chaintest.New(chaintest.Spec{Admins: admins, K: k, Format: roster.MergeFormat, Devices: chaintest.Clinics(4, 4), Cheap: true})
 	w.mesh = w.org.Ledger()
 	return w
 }

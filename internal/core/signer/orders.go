@@ -1,19 +1,15 @@
 package signer
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
-	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/signer/safety"
 )
 
 // signOrders signs the withdrawals and the orders of the approved removals, which wait for no entry.
 func (s *Session) signOrders() error {
-	err := s.rules.SignOrders(s.rules.Retiring() && s.wantsReseat())
+	err := s.rules.SignOrders()
 	if s.View != s.rules.View {
 		s.look()
 	}
@@ -72,39 +68,4 @@ func (s *Session) IDs(item Item) (ids []string) {
 		return []string{item.ID}
 	}
 	return ids
-}
-
-// KeepsReason reports whether a removal that the owner has signed has a reason that only its record holds. An order of format 3 carries none.
-func (s *Session) KeepsReason(item Item) bool {
-	c := item.Change()
-	carried := slices.ContainsFunc(s.order, func(h *held) bool { return h.public == item.id })
-	carried = carried || s.Record.Authority != nil
-	return c.Reason != "" && !carried && slices.ContainsFunc(c.Remove, func(key wire.Key) bool { return !safety.Removed(s.Head.Roster, key) })
-}
-
-// maxHandover bounds the keys that an entry hands over for admins other than its proposer.
-const maxHandover = 4096
-
-// handOver names the removals that were handed over before, and those that the entry's voters have signed, so that they can all vote for it.
-// It takes those with the fewest first: one who signs thousands only keeps itself from voting.
-func (s *Session) handOver(parent *chain.Node, p *chain.Proposal) {
-	p.Handover, p.Signed = append(s.rules.SignedRemovals(), parent.HandedOver()...), nil
-	orders, size := s.Ledger.Orders(), map[wire.Key]int{}
-	for _, o := range orders {
-		for _, sig := range o.Sigs {
-			size[sig.Admin] += len(o.Keys)
-		}
-	}
-	delete(size, s.rules.Self)
-	bySize := func(a, b wire.Key) int { return cmp.Or(cmp.Compare(size[a], size[b]), a.Compare(b)) }
-	named, room := map[wire.Key]bool{s.rules.Self: true}, maxHandover
-	for _, admin := range slices.SortedFunc(maps.Keys(size), bySize) {
-		room -= size[admin]
-		named[admin] = room >= 0
-	}
-	for _, o := range orders {
-		if o.Sigs = lists.Filter(o.Sigs, func(sig chain.Signature) bool { return named[sig.Admin] }); len(o.Sigs) > 0 {
-			p.Handover, p.Signed = append(p.Handover, o.Keys...), append(p.Signed, o)
-		}
-	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
@@ -294,18 +293,12 @@ func TestFiveSurvivorsReplaceFour(t *testing.T) {
 }
 
 func TestNothingFollowsAnUnsealedAdminChange(t *testing.T) {
-	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
-		w := newWorldIn(t, format, 3, 0)
-		w.stalled = true
-		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}}), 3)
-		if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrUnsealed) {
-			t.Fatal(held)
-		}
-		_, held := w.tryPropose(3, w.mesh, signer.Proposal{Change: w.remove("clinic-1-device-1")})
-		if format == 3 && (!errors.Is(held, signer.ErrRetiring) || len(w.mesh.Orders()) > 0) { // in format 4 its authority stays open
-			t.Fatalf("a retiring admin signed an order: %v", held)
-		}
-	})
+	w := newWorld(t, 3, 0)
+	w.stalled = true
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}}), 3)
+	if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrUnsealed) {
+		t.Fatal(held)
+	}
 }
 
 func TestAdminChangeHandsOverARemoval(t *testing.T) {

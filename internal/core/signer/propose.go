@@ -265,10 +265,9 @@ func (s *Session) superseded(base, floor *chain.Node) []chain.Entry {
 	})
 }
 
-// draft completes a proposal with the handover, and gives each removal that lacks one a group secret.
+// draft gives each removal that lacks one a group secret.
 func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, error) {
 	p.Parent, p.Fresh = parent.Hash, s.fresh
-	s.handOver(parent, &p)
 	for i := range p.Changes {
 		if c := &p.Changes[i]; c.OnlyRemoves() && c.Secret == nil && s.held[c.ID()] == nil {
 			if err := s.addSecret(c); err != nil {

@@ -14,6 +14,8 @@ import (
 // Each part is worked out once and only if it is needed, so that a long queue costs neither its square nor a theft's time.
 type queue struct {
 	items []Item
+	// reseating means that a reseat waits beside them.
+	reseating bool
 	// of is the survey that it was made from.
 	of       *Situation
 	forecast func() forecast
@@ -26,8 +28,10 @@ type queue struct {
 	board *board
 }
 
-func (b *board) newQueue(items []Item) *queue {
+func (b *board) newQueue(waiting []Item) *queue {
+	items := lists.Filter(waiting, Item.competes)
 	q := &queue{items: items, board: b, saved: map[uint64][]savedChange{}}
+	q.reseating = slices.ContainsFunc(waiting, func(item Item) bool { return item.Reseat })
 	q.forecast = sync.OnceValue(func() forecast { return b.makeForecast(items) })
 	q.owners = sync.OnceValue(func() map[wire.Key]string { return FutureOwners(b.Tip.Roster, lists.Map(items, Item.Change)) })
 	q.leavers = sync.OnceValue(func() []savedChange {
@@ -48,7 +52,7 @@ func (b *board) newQueue(items []Item) *queue {
 // currentQueue returns the queue of the session's survey.
 func (s *Session) currentQueue() *queue {
 	if s.queue == nil || s.surveyed == nil || s.queue.of != s.surveyed {
-		s.queue = s.newQueue(s.Beside())
+		s.queue = s.newQueue(s.Survey().Waiting)
 		s.queue.of = s.surveyed
 	}
 	return s.queue

@@ -12,7 +12,6 @@ func (s *Session) Refusal() error {
 		return stuck
 	}
 	p.Parent, p.Fresh = s.Base().Hash, s.fresh
-	s.handOver(s.Base(), &p)
 	opener, err := s.Ledger.Draft(p)
 	if err != nil {
 		return err

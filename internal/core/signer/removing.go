@@ -49,9 +49,10 @@ func Count(l *chain.Ledger) Backlog {
 	return b
 }
 
-// FormerPower warns that a former quorum can still remove devices, and says how to end that. It is empty if none can.
+// FormerPower warns that a former quorum can still remove devices, and says how to end that. It is empty if none can,
+// and before format 4, where only the switch ends that.
 func FormerPower(l *chain.Ledger) string {
-	if l.Empty() || len(l.Judges().Open) == 1 {
+	if l.Empty() || len(l.Judges().Open) == 1 || l.Roster().Format() < chain.CertificateFormat {
 		return ""
 	}
 	weakest := slices.MinFunc(l.Judges().Open[1:], func(a, b *removal.Authority) int { return a.K - b.K })

@@ -11,7 +11,7 @@ import (
 
 func TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby(t *testing.T) {
 	old, fresh := []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}, []netip.Prefix{netip.MustParsePrefix("192.168.2.0/24")}
-	for _, format := range []uint64{4, roster.LatestFormat} {
+	for _, format := range []uint64{roster.MergeFormat, roster.LatestFormat} {
 		for _, way := range []struct{ dropFirst, apart bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 			w := newWorldIn(t, format, 9, 0)
 			w.vouches = true

@@ -75,20 +75,6 @@ func missesASeat(r *roster.Roster, c *roster.Change) error {
 	return nil
 }
 
-// outOfNowhere returns the edits that take out of Nowhere the successors that a change gives a network. MergeFormat needs none.
-func outOfNowhere(r *roster.Roster, c *roster.Change) (edits []roster.MemberEdit) {
-	if r.Format() >= roster.MergeFormat {
-		return nil
-	}
-	for _, one := range c.EachReplacement() {
-		place, _ := r.Place(one.Replaces)
-		if slices.Contains(place.Networks, roster.Nowhere) && len(one.Add[0].Networks) > 0 {
-			edits = append(edits, roster.MemberEdit{Key: one.Add[0].Key, Leave: []string{roster.Nowhere}})
-		}
-	}
-	return edits
-}
-
 // strandedRoutes refuses a replacement that leaves part of the old device's subnets to nobody.
 // The log drops a whole route if another gateway has any of it.
 func strandedRoutes(before, after *roster.Roster, c *roster.Change) error {

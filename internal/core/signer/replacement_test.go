@@ -171,7 +171,7 @@ func TestNoChangeBesideALeaversRemovalGivesThatPersonADevice(t *testing.T) {
 }
 
 func TestASuccessorThatIsGivenANetworkLeavesNoNetwork(t *testing.T) {
-	w := newWorldIn(t, 4, 9, 0)
+	w := newWorld(t, 9, 0)
 	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}}}, 1, 2, 3, 4, 5)
 	for i, network := range []string{"clinic-1", "clinic-2"} {
 		w.propose(1+i, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Leave: []string{network}}}})

@@ -68,7 +68,7 @@ func TestARemovalThatWaitedThroughARiseNeedsTheNewQuorum(t *testing.T) {
 				w := newWorldIn(t, format, rise.admins, 0)
 				w.signAgainst(w.mesh, 9)
 				w.approve(w.mesh, w.propose(1, w.mesh, rise.change(w)), 2, 3, 4, 5, 6, 1, 2, 3, 4, 5)
-				if w.quorum() != rise.to || format == 3 && len(w.mesh.Head().HandedOver()) != 1 {
+				if w.quorum() != rise.to {
 					t.Fatalf("the quorum is %d\n%s", w.quorum(), w)
 				}
 				w.reject(chain.RemovalID(w.remove(texted).Remove).Short(), 9)
@@ -105,26 +105,17 @@ func TestAdminsWhoWithdrewBeforeARiseNeedTheNewQuorum(t *testing.T) {
 func TestAnOrderThatAClinicObeyedAcrossARiseStandsEverywhere(t *testing.T) {
 	chaintest.InBothFormats(t, func(t *testing.T, format uint64) {
 		for name, story := range map[string]func(w *world, clinic *chain.Ledger){
-			"by its dates": func(w *world, clinic *chain.Ledger) {
+			"signed as the quorum rose": func(w *world, clinic *chain.Ledger) {
 				w.signAgainst(clinic, 6, 7, 8, 9)
 				w.raiseToSeven()
 				w.signAgainst(clinic, 5)
 			},
-			"handed over, with no dates": func(w *world, clinic *chain.Ledger) {
+			"begun at head office": func(w *world, clinic *chain.Ledger) {
 				w.signAgainst(w.mesh, 9)
 				w.raiseToSeven()
-				_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(texted).Remove, w.org.Admins[:5]...)}})
-				w.must(err)
-			},
-			"one signed at head office first": func(w *world, clinic *chain.Ledger) {
-				w.raiseToSeven()
-				w.signAgainst(w.mesh, 5)
-				w.signAgainst(clinic, 6, 7, 8, 9, 5)
+				w.signAgainst(clinic, 5, 6, 7, 8, 9)
 			},
 		} {
-			if format == 4 && name == "one signed at head office first" {
-				continue // that admin has seen the rise, and is held to it
-			}
 			t.Run(name, func(t *testing.T) {
 				w := newWorldIn(t, format, 9, 0)
 				clinic, key := w.mesh.Clone(), w.org.Key(texted)
@@ -213,16 +204,6 @@ func TestNothingRemovesADeviceByAQuorumThatCameAndWent(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestAQuorumThatFallsAndStaysCompletesAnOrder(t *testing.T) {
-	w := newWorldIn(t, 3, 9, 6)
-	clinic := w.mesh.Clone()
-	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
-	w.signAgainst(clinic, 1, 2, 3, 4, 5)
-	if news, _ := clinic.Add(w.mesh.Answer(clinic.Want(), 1<<24)); len(news.Barred) != 1 || len(news.Urgent.Orders) == 0 {
-		t.Errorf("it barred %v, and passes on %d orders", news.Barred, len(news.Urgent.Orders))
 	}
 }
 

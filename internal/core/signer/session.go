@@ -34,7 +34,6 @@ const (
 	ErrMayBeSaved    = safety.ErrMayBeSaved
 	ErrUndroppable   = safety.ErrUndroppable
 	ErrUnsealed      = safety.ErrUnsealed
-	ErrRetiring      = safety.ErrRetiring
 	ErrReseat        = safety.ErrReseat
 	ErrTrustsDenials = safety.ErrTrustsDenials
 	ErrFrozen        = safety.ErrFrozen

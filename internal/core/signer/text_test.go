@@ -1,7 +1,6 @@
 package signer_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -62,7 +61,7 @@ func TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind(t *testing.T) {
 		id := w.propose(1, w.mesh, w.remove(texted))
 		w.approve(w.mesh, id, 2, 3, 4, 5)
 		short := w.text(w.mesh)
-		if barred, err := w.read(clinic, short); barred || errors.Is(err, chain.ErrMissing) != (format == 3) {
+		if barred, err := w.read(clinic, short); barred || err != nil {
 			t.Fatalf("five signatures of six: barred %v, %v", barred, err)
 		}
 		w.approve(w.mesh, id, 6)

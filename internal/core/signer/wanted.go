@@ -61,7 +61,6 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 		}
 		switch fate := s.Ledger.Fate(c.id, c.Base, after.Hash); {
 		case fate == chain.Landed:
-		case !saved && s.rules.Retiring() && s.rules.Unsigned(c.Remove): // the next admins will log it
 		case fate == chain.Absent || !saved:
 			taken[c.id], changes = true, append(changes, c)
 			maps.Copy(gone, lists.Set(c.Remove))

@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -110,6 +111,9 @@ func (w *world) tryPropose(admin int, at *chain.Ledger, p signer.Proposal) (id s
 	w.Helper()
 	s := w.begin(admin, at)
 	item, err := s.Prepare(p)
+	if errors.Is(err, roster.ErrOldFormat) && at.Roster().CheckFormat(&p.Change) == nil { // this is the log's history, or what waits at an upgrade
+		item, err = s.PrepareAsBefore(p.Change)
+	}
 	w.must(err)
 	w.must(s.Approve(item))
 	return item.ID, w.finish(s, at, signer.Options{})

@@ -69,12 +69,12 @@ func TestVotersDoNotStandInForApprovalsThatWereWithheld(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it passes while the bug shows. The third vote may have been cast unasked.
-func TestKnownIssueVotesPastTheQuorumPassForDecidersInFormat3(t *testing.T) {
+// The third vote may have been cast unasked.
+func TestVotesPastTheQuorumNameNoDecidersInFormat3(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: 3, Devices: chaintest.Clinics(2, 2)})
 	record := org.Append(org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}))
-	if named := deciders(t, org, org.Vote(record.Entry, org.Admins...)); len(named) != 3 {
-		t.Errorf("the bug is gone: %v", named)
+	if named := deciders(t, org, org.Vote(record.Entry, org.Admins...)); len(named) != 0 {
+		t.Errorf("it names %v", named)
 	}
 }
 

@@ -3,7 +3,6 @@ package incident
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -14,46 +13,43 @@ import (
 )
 
 // signedTwice has two admins vote for a removal behind an edit at seconds 100 and 200, and log it by itself at second 900.
-// With outrun, the order comes ahead of its last vote.
-func signedTwice(t *testing.T, outrun bool) (org *chaintest.Org, first, second Evidence) {
+// The decision is as an earlier release noted it.
+func signedTwice(t *testing.T) (org *chaintest.Org, first, second Evidence) {
 	org = chaintest.New(chaintest.Spec{Seed: 1, Format: 3, Admins: 3, Devices: chaintest.Clinics(2, 3)})
-	l, key, disk := org.Ledger(), org.Key(stolen), new(store.Memory)
-	must := func(err error) {
-		if t.Helper(); err != nil {
+	l := org.Ledger()
+	take := func(r chain.Record) {
+		if _, err := l.Add(chain.Bundle{Records: []chain.Record{r}}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	take := func(at int64, b chain.Bundle) {
-		news, err := l.Add(b)
-		must(err)
-		notes, err := account.Note(disk, l, news, time.Unix(at, 0))
-		must(err)
-		disk.Write(notes)
-	}
-	vote := func(at int64, n *chain.Node, admin int) {
+	vote := func(at int64, n *chain.Node, admin int) account.Ballot {
 		v, err := chain.SignVote(org.Scope, org.Admins[admin], n.Header, []wire.Hash{chain.TimeMark(at)})
-		must(err)
-		take(at, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: []chain.Vote{v}}}})
-	}
-	evidence := func() (e Evidence) {
-		var err error
-		e = gather(t, org, l, others...)
-		e.Decision, err = account.ReadDecision(disk, key)
-		must(err)
-		return e
+		if err != nil {
+			t.Fatal(err)
+		}
+		take(chain.Record{Entry: n.Entry, Votes: []chain.Vote{v}})
+		return account.Ballot{Header: n.Header, Vote: v}
 	}
 	removal := org.Remove(stolen)
 	edit := chaintest.Child(org.Head, org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key(gatherer), Tag: []string{"x"}}}}))
 	behind, alone := chaintest.Child(edit, removal), chaintest.Child(org.Head, removal)
 	vote(50, edit, 2)
-	if vote(100, behind, 0); outrun {
-		take(200, chain.Bundle{Orders: []chain.Order{org.Order([]wire.Key{key}, org.Admins[:2]...)}})
+	signing := account.Signing{Version: 1, Ballots: []account.Ballot{vote(100, behind, 0), vote(200, behind, 1)}}
+	decision := account.Decision{Version: 1, Time: 200_000, Orders: l.OrdersFor(org.Key(stolen))}
+	disk := new(store.Memory)
+	disk.Write(store.Batch{"account/decision/" + org.Key(stolen).String(): wire.Encode(decision), "account/signing/" + org.Key(stolen).String(): wire.Encode(signing)})
+	evidence := func() Evidence {
+		e := gather(t, org, l, others...)
+		var err error
+		if e.Decision, err = account.ReadDecision(disk, org.Key(stolen)); err != nil {
+			t.Fatal(err)
+		}
+		return e
 	}
-	vote(200, behind, 1)
 	first = evidence()
 	vote(900, alone, 0)
 	vote(900, alone, 1)
-	take(901, chain.Bundle{Records: []chain.Record{org.Sealed(alone)}})
+	take(org.Sealed(alone))
 	return org, first, evidence()
 }
 
@@ -66,24 +62,22 @@ func signedAt(a *Account) string {
 }
 
 func TestSignaturesKeepTheirTimesWhenTheEntryIsSignedAgain(t *testing.T) {
-	for _, outrun := range []bool{false, true} {
-		org, first, second := signedTwice(t, outrun)
-		old, _, err := examine(t, org, first, gatherer)
-		if err != nil || signedAt(old) != "[100 200]" {
-			t.Fatalf("%+v, %v", old, err)
-		}
-		if a, _, err := examine(t, org, second, gatherer); err != nil || a.Entry == 0 || signedAt(a) != "[100 200]" || !a.Supersedes(old) {
-			t.Errorf("%+v, %v", a, err)
-		}
-		second.Decision.Signing = nil // as an earlier release noted it
-		if a, _, err := examine(t, org, second, gatherer); err != nil || signedAt(a) != "[0 0]" || a.Supersedes(old) {
-			t.Errorf("with no votes noted: %+v, %v", a, err)
-		}
+	org, first, second := signedTwice(t)
+	old, _, err := examine(t, org, first, gatherer)
+	if err != nil || signedAt(old) != "[100 200]" {
+		t.Fatalf("%+v, %v", old, err)
+	}
+	if a, _, err := examine(t, org, second, gatherer); err != nil || a.Entry == 0 || signedAt(a) != "[100 200]" || !a.Supersedes(old) {
+		t.Errorf("%+v, %v", a, err)
+	}
+	second.Decision.Signing = nil // as an earlier release noted it
+	if a, _, err := examine(t, org, second, gatherer); err != nil || signedAt(a) != "[0 0]" || a.Supersedes(old) {
+		t.Errorf("with no votes noted: %+v, %v", a, err)
 	}
 }
 
 func TestARecordOfTheSecondVersionKeepsItsWords(t *testing.T) {
-	org, _, e := signedTwice(t, false)
+	org, _, e := signedTwice(t)
 	e.Version, e.Gatherer, e.Decision.Signing = 2, org.Key(gatherer), nil
 	e.Sig, _ = org.Signer(gatherer).Sign(e.message(org.Scope))
 	if a, err := Examine(wire.Encode(e), org.Scope.Log); err != nil || signedAt(a) != "[900 900]" {
@@ -100,7 +94,7 @@ func TestAGathererCannotMoveASignaturesTime(t *testing.T) {
 			b.Vote, _ = chain.SignVote(org.Scope, org.Admins[0], b.Header, []wire.Hash{chain.TimeMark(1)})
 		},
 	} {
-		org, _, e := signedTwice(t, false)
+		org, _, e := signedTwice(t)
 		forge(org, &e.Decision.Signing.Ballots[0])
 		if _, _, err := examine(t, org, e, gatherer); err == nil {
 			t.Errorf("it invented %s", name)

@@ -104,15 +104,10 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	if serial := lastNamed(orders, key.Public()); serial > 0 {
 		heard = chain.Heard{{Admin: key.Public(), Serial: serial}}
 	}
-	named := slices.ContainsFunc(orders, chain.Order.Named)
 	if slices.ContainsFunc(orders, func(o chain.Order) bool { return o.SignedBy(key.Public()) && lists.Every(o.Keys, l.Barred) }) {
 		orders = nil // the new signature adds nothing to them, so only its shortness can be wanted
 	}
-	if named {
-		spare, err := chain.Statement{Keys: []wire.Key{whom.Key}, Under: served[0], Heard: heard}.Sign(l.Scope(), key)
-		return append(orders, spare), err
-	}
-	spare, err := chain.SignOrder(l.Scope(), key, []wire.Key{whom.Key}, heard...)
+	spare, err := chain.Statement{Keys: []wire.Key{whom.Key}, Under: served[0], Heard: heard}.Sign(l.Scope(), key)
 	return append(orders, spare), err
 }
 

@@ -20,7 +20,6 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrUndroppable:   "a quorum must approve or reject it",
 	signer.ErrMayBeSaved:    "ask the other admins, and if none completed it, run this again with --never-saved and its id",
 	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
-	signer.ErrRetiring:      "ask the other admins",
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
 	signer.ErrOldRecord:     "wait until every device at which this key has signed has been online, then run 'qmesh recover' and repeat this command",
 	signer.ErrReseat:        "see 'qmesh pending'",

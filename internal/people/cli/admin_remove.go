@@ -117,13 +117,7 @@ func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
 			return err
 		}
 	}
-	if err := s.publish(ctx, item); err != nil {
-		return err
-	}
-	if s.view.KeepsReason(item) {
-		s.notef("WARNING: no entry can hold this removal yet, so your reason reaches nobody. For it to be logged, have the others run 'qmesh remove' with the same --reason.")
-	}
-	return nil
+	return s.publish(ctx, item)
 }
 
 // skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.

@@ -74,7 +74,7 @@ func (w *world) checkSpread() {
 		if n.view.Position+1 == uint64(len(w.oracle.chain)) {
 			keys, admins = append(keys, n.ledger().Unlogged()...), append(admins, n.ledger().Convicted()...)
 		}
-		for _, c := range filter(n.orders, func(c completion) bool { return w.outlasts(c, linked) }) {
+		for _, c := range filter(n.orders, func(c completion) bool { return w.outlasts(c) }) {
 			keys = append(keys, c.key)
 		}
 		for gone := range n.view.Roster.AllRemoved() {
@@ -223,7 +223,9 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		if w.leaderless() && (!viable || stuck == 3) {
 			a.reseat(s)
 		}
-		if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
+		if s.Head.Roster.Format() < safety.FirstWorkingFormat {
+			a.want(s, signer.Proposal{Change: roster.Change{Format: roster.LatestFormat}})
+		} else if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
 			a.want(s, signer.Proposal{Change: c})
 		}
 		return signer.Options{}

@@ -23,12 +23,9 @@ func (a *admin) byHand(head *chain.Node, victim *node) chain.Bundle {
 	return chain.Bundle{Orders: []chain.Order{chaintest.Sign(a.w.scope, head, a.Key, []wire.Key{victim.key})}}
 }
 
-// switchFormat has the admins switch the log to certificates, or if it began with them to the newest format, perhaps while one desk is cut off.
+// switchFormat has the admins switch the log to the newest format, perhaps while one desk is cut off.
 func (w *world) switchFormat() {
-	format := uint64(chain.CertificateFormat)
-	if w.Format >= format {
-		format = roster.LatestFormat
-	}
+	const format = roster.LatestFormat
 	switched := func() bool { return w.oracle.head().Header.Format >= format }
 	if far := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.mayVouch }); far != nil && !switched() && w.chance(0.5) {
 		w.say("%s is cut off", far.name)

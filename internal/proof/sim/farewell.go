@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -157,35 +156,12 @@ func (n *node) noteCompletion(key wire.Key) {
 	}
 }
 
-// outlasts reports whether an order must stand although the admins have changed. From format 4 on, it must until its authority is closed. Before that, most
-// of any quorum of its signers still serve, the dates of those have reached some devices, and the admins have not outgrown it.
-func (w *world) outlasts(c completion, devices []*node) bool {
-	then, now := c.under.roster.Authority(), w.oracle.head().roster.Authority()
+// outlasts reports whether an order must stand although the admins have changed. It must until its authority is closed.
+func (w *world) outlasts(c completion) bool {
+	now := w.oracle.head().roster.Authority()
 	serving := filter(c.signers, now.IsAdmin)
-	if w.oracle.certifies() {
-		if len(serving) < len(c.signers) && w.oracle.open(c.under) {
-			w.seen["orders that outlast a retirement"]++
-		}
-		return w.oracle.open(c.under)
-	}
-	undated := func(admin wire.Key) bool {
-		return !slices.ContainsFunc(devices, func(n *node) bool {
-			return slices.ContainsFunc(n.ledger().Pending().Withdrawals, func(d chain.Withdrawal) bool {
-				return d.IsDate() && d.Admin == admin && slices.Contains(d.Keys, c.key) && d.Position <= c.under.Header.Position
-			})
-		})
-	}
-	retired := len(c.signers) - len(serving)
-	if then.SameAdmins(now) || 2*retired >= then.K || slices.ContainsFunc(serving, undated) {
-		return false
-	}
-	last := w.oracle.entries[w.oracle.head().AdminsEntry().Hash].Header.Admins == c.under.AdminsEntry()
-	if outgrown := !last && 2*len(c.signers) <= len(now.Admins); outgrown || 2*len(serving) <= now.K {
-		w.seen["orders that the admins outgrew"]++
-		return false
-	}
-	if retired > 0 {
+	if len(serving) < len(c.signers) && w.oracle.open(c.under) {
 		w.seen["orders that outlast a retirement"]++
 	}
-	return true
+	return w.oracle.open(c.under)
 }

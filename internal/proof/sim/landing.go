@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/core/signer/safety"
@@ -25,7 +24,7 @@ const mostCommands = 4
 func drawLanding(rng *rand.Rand) scenario {
 	admins := pick(rng, 3, 4, 5, 5, 9, 9)
 	return scenario{
-		shape:   shape{Admins: admins, Vouchers: pick(rng, 1, 1, 2, 4), Lease: roster.DefaultLease, Format: chain.ApprovalFormat},
+		shape:   shape{Admins: admins, Vouchers: pick(rng, 1, 1, 2, 4), Lease: roster.DefaultLease, Format: roster.MergeFormat},
 		Latency: pick(rng, time.Millisecond, 20*time.Millisecond), Acts: admins + rng.IntN(4*admins), Pace: pick(rng, 100*time.Millisecond, time.Second),
 		Partitions: rng.IntN(3) > 0, Removals: rng.IntN(2) > 0, AdminChanges: rng.IntN(2) > 0, Rejections: true, WrongClocks: rng.IntN(4) == 0, Landing: true,
 	}

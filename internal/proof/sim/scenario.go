@@ -109,13 +109,13 @@ const Rising = 3 * Bounded
 // Landing is the first of the seeds that have a debate in place of a storm, and check that what is approved lands.
 const Landing = 4 * Bounded
 
-// NewLanding is the first of those whose logs are in the newest format, and not in format 4.
+// NewLanding is the first of those whose logs are in the newest format, and not in format 5.
 const NewLanding = Landing + Bounded/2
 
 // Switching is the first of the seeds whose logs begin in format 3, and switch during the storm.
 const Switching = 10 * Bounded
 
-// Unswitched and Certifying, added to any lower seed, run its scenario in format 3 and in format 4.
+// Unswitched and Certifying, added to any lower seed, run its storm in format 3 and in format 4. The admins switch only afterwards.
 const Unswitched, Certifying = 2 * Switching, 3 * Switching
 
 // Upgrading, added to any lower seed, begins its scenario in format 5, and switches to the newest during the storm.

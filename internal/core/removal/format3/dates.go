@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -84,6 +85,20 @@ func (r *Rule) datedQuorum(dates map[wire.Key]uint64, earlier *roster.Authority,
 		quorum.Admins = append(quorum.Admins, admin.Key)
 	}
 	return quorum, 2*serving > max(earlier.K, today.K)
+}
+
+// Open returns those of a log's authorities, given newest first, whose certificates count before the switch. An approval
+// names its authority as a date does. So a former one is open if dates would keep every one of its quorums in force.
+func Open(all []*removal.Authority) []*removal.Authority {
+	today := all[0]
+	open := []*removal.Authority{today}
+	for i, former := range all[1:] {
+		serving := former.K - len(lists.Without(former.Admins, today.Admins))
+		if large := i == 0 || former.K > len(today.Admins)/2; large && 2*serving > max(former.K, today.K) {
+			open = append(open, former)
+		}
+	}
+	return open
 }
 
 // LaxerUntil returns the position that ended the last admins who could make a quorum of signatures that are none

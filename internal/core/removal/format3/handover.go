@@ -35,19 +35,6 @@ func (r *Rule) After(format uint64, next *roster.Authority, named []wire.Key, sh
 	return nil, r.narrow(r.handOver(r.Outgoing, named), next, shown)
 }
 
-// HandedOver returns the keys against which an earlier quorum still stands, in order.
-func (r *Rule) HandedOver() (keys []wire.Key) {
-	for _, h := range r.Outgoing {
-		keys = append(keys, h.Keys...)
-	}
-	return lists.SortedSet(keys)
-}
-
-// Retirees keeps of some orders the signatures of those who are not among the next admins.
-func (r *Rule) Retirees(next *roster.Authority, orders []removal.Order) []removal.Order {
-	return removal.Keeping(orders, func(s removal.Signature) bool { return r.isAdmin(s.Admin) && !next.IsAdmin(s.Admin) })
-}
-
 // handOver adds r's admins to some earlier ones, and keeps them all only for the keys that are named.
 func (r *Rule) handOver(earlier []Handover, named []wire.Key) (kept []Handover) {
 	outgoing := Handover{Keys: named, K: r.Authority.K}

@@ -20,7 +20,7 @@ const staleAfter = 48
 // CheckRequest says why no agent would endorse a delegate's change at a time in Unix seconds, if it were signed.
 func (v *View) CheckRequest(c *roster.Change, now int64) error {
 	head, tip := v.Head.Roster, v.Tip.Roster
-	if err := cmp.Or(head.CheckScope(c), tip.CheckScope(c), tip.CheckUses(c), roster.CheckReason(c.Reason)); err != nil {
+	if err := cmp.Or(CheckProposable(head, c), head.CheckScope(c), tip.CheckScope(c), tip.CheckUses(c), roster.CheckReason(c.Reason)); err != nil {
 		return err
 	}
 	g, _ := head.Delegation(c.Warrant.Key)

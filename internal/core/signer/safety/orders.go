@@ -14,38 +14,22 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// ErrOwnRetirement is the ErrRetiring of an admin who is Retiring.
-var ErrOwnRetirement = fmt.Errorf("%w: this key voted for its own retirement, so it signs no new removal", ErrRetiring)
-
 // orders is what follows from an admin's signatures on removals.
 type orders struct {
 	ordered  func() map[wire.Key]bool // the keys that this admin or a quorum has signed against
-	retiring bool
-	foreseen []wire.Key // Record.Foreseen, before the record forgot the change of admins that has landed
+	foreseen []wire.Key               // Record.Foreseen, before the record forgot the change of admins that has landed
 }
 
 func (s *Signer) readOrders() {
 	s.ordered = sync.OnceValue(func() map[wire.Key]bool { return lists.Set(slices.Concat(s.SignedRemovals(), s.Unlogged)) })
-	s.retiring = s.Record.Authority == nil && slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
-		retires := n.Roster != nil && !n.Roster.Authority().IsAdmin(s.Self)
-		return retires && s.Record.Voted(n.Hash) && (s.Extends(s.Tip, n) || s.Line(n) != nil)
-	})
 }
 
-// Retiring reports whether the admin has voted for its own retirement, in an entry that could be accepted.
-// From format 4 on that does not matter, since its approvals stand until its authority is closed.
-func (s *Signer) Retiring() bool { return s.retiring }
-
 // SignOrders signs any withdrawal that is due, and then the order for each approved removal that lacks this admin's signature.
-// An admin who is Retiring does so only for a reseat, whose motion may have to adopt the removal.
-func (s *Signer) SignOrders(reseating bool) error {
+func (s *Signer) SignOrders() error {
 	if err := s.signWords(); err != nil {
 		return err
 	}
 	if err := s.voteAgain(); err != nil {
-		return err
-	}
-	if err := s.sendAskedOrders(); err != nil {
 		return err
 	}
 	if err := s.nameNewAuthority(); err != nil {
@@ -61,9 +45,6 @@ func (s *Signer) SignOrders(reseating bool) error {
 		if !s.Unsigned(a.Change.Remove) && !s.unnamed(&a.Change) {
 			continue
 		}
-		if s.retiring && !reseating {
-			return ErrOwnRetirement
-		}
 		if err := s.signOrder(a.Change.Remove); err != nil {
 			return err
 		}
@@ -72,27 +53,16 @@ func (s *Signer) SignOrders(reseating bool) error {
 	return nil
 }
 
-// newerThan reports whether one of the admin's orders may have been signed under a larger quorum than a ledger knows.
-// Such a ledger could bar a device on too few signatures, so it gets the order only if the owner asks for that removal there.
-func (s *Signer) newerThan(l *chain.Ledger, o chain.Order) bool {
-	head := l.Head().Header
-	datedBefore := func(key wire.Key) bool {
-		return slices.ContainsFunc(s.Record.Dates, func(date chain.Withdrawal) bool {
-			return date.Position <= head.Position && slices.Contains(date.Keys, key)
-		})
-	}
-	settled := func(key wire.Key) bool { return l.Barred(key) || datedBefore(key) }
-	return !o.Named() && Above(s.Record.Seen, head.Slot) && !lists.Every(o.Keys, settled)
+// heldBack reports whether one of the admin's orders names no authority, and may have been signed under a larger quorum than a ledger knows.
+// An earlier release signed it. That ledger could bar a device on too few signatures, so it gets none unless the owner asks for the removal there.
+func (s *Signer) heldBack(l *chain.Ledger, o chain.Order) bool {
+	return !o.Named() && Above(s.Record.Seen, l.Head().Header.Slot) && !lists.Every(o.Keys, l.Barred)
 }
 
 // HoldsBack reports whether the admin has signed against any of some keys, and hands that to this device only if its owner asks.
 func (s *Signer) HoldsBack(keys []wire.Key) bool {
 	return slices.ContainsFunc(s.Record.Orders, func(o chain.Order) bool {
-		unknown := func(key wire.Key) bool {
-			held, _ := s.Ledger.Removal(key)
-			return !slices.Contains(held.Signers, s.Self)
-		}
-		return s.newerThan(s.Ledger, o) && slices.ContainsFunc(lists.Among(keys, o.Keys), unknown)
+		return s.heldBack(s.Ledger, o) && len(lists.Among(keys, o.Keys)) > 0
 	})
 }
 
@@ -106,31 +76,9 @@ func (s *Signer) askedRemovals() (keys []wire.Key) {
 	return keys
 }
 
-// sendAskedOrders hands over the orders that were held back, and whose removals the owner has now approved.
-// It dates them afresh, since they may complete an order here under admins or a quorum that have changed elsewhere.
-func (s *Signer) sendAskedOrders() error {
-	asked := s.askedRemovals()
-	if s.Record.Authority != nil || !s.HoldsBack(asked) {
-		return nil
-	}
-	defer s.read(s.Ledger)
-	for _, o := range s.Record.Orders {
-		if len(lists.Without(o.Keys, asked)) > 0 || s.withheld(s.Ledger, o.Keys) {
-			continue
-		}
-		if s.newerThan(s.Ledger, o) {
-			if err := s.signDate(o.Keys); err != nil {
-				return err
-			}
-		}
-		_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{o}}) // what it refuses it holds
-	}
-	return nil
-}
-
 // unnamed reports whether this admin has signed an open removal only as part of a wider one. The others find its id by its own order.
 func (s *Signer) unnamed(c *roster.Change) bool {
-	if !c.OnlyRemoves() || s.retiring || lists.Every(c.Remove, s.Ledger.Barred) {
+	if !c.OnlyRemoves() || lists.Every(c.Remove, s.Ledger.Barred) {
 		return false
 	}
 	left := c.Remove
@@ -142,7 +90,7 @@ func (s *Signer) unnamed(c *roster.Change) bool {
 	return len(left) > 0
 }
 
-// signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
+// signOrder signs against some keys. What a signature says of withdrawals
 // holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
 	at, before := removal.ApprovalTime(s.Now), len(s.Record.Orders)
@@ -161,7 +109,7 @@ func (s *Signer) signOrder(keys []wire.Key) error {
 // one of its own too. A word against another key takes back the whole list, and can arrive long before the order for the rest.
 func (s *Signer) suspendedTogether(orders []chain.Order) (keys []wire.Key) {
 	for _, o := range orders {
-		if len(o.Keys) > 1 && o.Named() && !o.Sigs[0].Delegated() {
+		if len(o.Keys) > 1 && !o.Sigs[0].Delegated() {
 			keys = append(keys, lists.Filter(o.Keys, func(key wire.Key) bool { return s.Head.Roster.MaySuspend(key) && !s.Ledger.Barred(key) })...)
 		}
 	}
@@ -191,10 +139,7 @@ func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
 		}
 		s.Record.Orders = append(s.Record.Orders, order)
 	}
-	if s.Record.Authority != nil {
-		return nil
-	}
-	return s.signDate(keys)
+	return nil
 }
 
 // Unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
@@ -214,25 +159,12 @@ func (s *Signer) SignedRemovals() []wire.Key {
 	return keys
 }
 
-// handsOver keeps a change of admins from stranding a removal order.
-func (s *Signer) handsOver(c *candidate) error {
-	var removes []wire.Key
-	admins := false
-	for i := range c.Changes {
-		removes, admins = append(removes, c.Changes[i].Remove...), admins || c.Changes[i].TouchesAdmins()
-	}
-	// An opener may need this vote to get the retirement itself saved. At worst
-	// its order ends up outdated, and the next admins complete it.
-	if s.retiring && s.Unsigned(removes) && !c.Header.Opener() {
-		return ErrOwnRetirement
-	}
+// adoptsSignedRemovals has a motion wait for this admin's order against each key that it adopts the removal of.
+func (s *Signer) adoptsSignedRemovals(c *candidate) error {
 	if c.Header.Motion() && slices.ContainsFunc(s.Adopts(c.parent), func(n *chain.Node) bool { return s.Unsigned(n.Removes) }) {
 		return fmt.Errorf("%w: it adopts a removal whose order this key has not signed", ErrUnapproved)
 	}
-	if !admins || c.Header.Format >= chain.CertificateFormat {
-		return nil
-	}
-	return s.namesWaitingRemovals(c)
+	return nil
 }
 
 // Foresee records that the owner has been shown that a change of admins completes the removal of some keys.

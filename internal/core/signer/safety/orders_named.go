@@ -10,31 +10,23 @@ import (
 	"qmesh/internal/core/removal"
 )
 
-// From format 4 on, an admin's signature against a key names the newest authority that the admin has seen accepted.
+// In every format, an admin's signature against a key names the newest authority that the admin has seen accepted.
 // The record keeps that one, so that the signature means the same at a device which is behind.
 
 // noteAuthority keeps a ledger's authority, if it is the newest that the admin has seen.
 func (r *Record) noteAuthority(l *chain.Ledger) {
 	present := l.Judges().Present()
-	if l.Head().Header.Format >= chain.CertificateFormat && (r.Authority == nil || r.Authority.Position < present.Position) {
+	if r.Authority == nil || r.Authority.Position < present.Position {
 		r.Authority = present
 	}
 }
 
-// sign signs against some keys, in the newest format that the admin has seen.
 func (s *Signer) sign(keys []wire.Key, at uint32) (chain.Order, error) {
-	scope, under := s.Ledger.Scope(), s.Record.Authority
-	if under == nil {
-		return chain.SignOrder(scope, s.key, keys, s.heardOn(keys)...)
-	}
-	return chain.Statement{Keys: keys, Under: under, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys)}.Sign(scope, s.key)
+	return chain.Statement{Keys: keys, Under: s.Record.Authority, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys)}.Sign(s.Ledger.Scope(), s.key)
 }
 
 func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
-	if s.Record.Authority != nil {
-		return s.Ledger.StrikingConvicts(s.Ledger.HeardInAnyFormat(s.Self, keys, nil))
-	}
-	return s.Ledger.HeardOn(s.Self, keys, nil)
+	return s.Ledger.StrikingConvicts(s.Ledger.HeardInAnyFormat(s.Self, keys, nil))
 }
 
 // reasonFor returns the reason in the last removal of all of some keys that the owner approved with one.
@@ -48,9 +40,9 @@ func (s *Signer) reasonFor(keys []wire.Key) string {
 }
 
 // retired reports whether the admin has seen itself out of office, whatever this ledger says.
-func (s *Signer) retired() bool { return s.Record.Authority != nil && !s.Record.Authority.Has(s.Self) }
+func (s *Signer) retired() bool { return !s.Record.Authority.Has(s.Self) }
 
-// nameNewAuthority signs again each of the admin's open orders that names an earlier authority than it knows, and keeps its time.
+// nameNewAuthority signs again each of the admin's open orders that names an earlier authority than it knows, or none, and keeps its time.
 // Approvals that all predate a change of admins would otherwise never add up under it.
 func (s *Signer) nameNewAuthority() error {
 	for _, o := range lists.Filter(s.Record.Orders, s.stale) {
@@ -65,7 +57,7 @@ func (s *Signer) nameNewAuthority() error {
 
 // stale reports whether nameNewAuthority signs one of the record's orders again.
 func (s *Signer) stale(o chain.Order) bool {
-	serves := s.Record.Authority != nil && !s.retired() && s.Head.Roster.Authority().IsAdmin(s.Self) && !s.Ledger.Disqualified(s.Self)
+	serves := !s.retired() && s.Head.Roster.Authority().IsAdmin(s.Self) && !s.Ledger.Disqualified(s.Self)
 	if !serves || !o.SignedBy(s.Self) || o.Sigs[0].Under.Equal(s.Record.Authority) {
 		return false
 	}
@@ -77,7 +69,7 @@ func (s *Signer) stale(o chain.Order) bool {
 // of a quorum, and it counts towards a smaller one only if the owner asks again, or was shown that in approving the fall.
 func (s *Signer) meansUnderTodaysQuorum(o chain.Order) bool {
 	known := cmp.Or(o.Sigs[0].Under, s.Ledger.Judges().Unnamed)
-	if known == nil || known.K <= s.Record.Authority.K {
+	if !s.heldBack(s.Ledger, o) && (known == nil || known.K <= s.Record.Authority.K) {
 		return true
 	}
 	meant := lists.Set(slices.Concat(s.askedRemovals(), s.foreseen))

@@ -45,7 +45,7 @@ type Record struct {
 	Serial      uint64             `cbor:"14,keyasint,omitempty"`
 	// Foreseen holds the keys whose removal, as the owner was shown, an approved change of admins completes.
 	Foreseen []wire.Key `cbor:"15,keyasint,omitempty"`
-	// Dates holds the dates of the signatures in Orders.
+	// Dates holds the dates that an earlier release gave the signatures in Orders.
 	Dates []chain.Withdrawal `cbor:"16,keyasint,omitempty"`
 	// Format is that of the log, from chain.HeardFormat on. It keeps an earlier release from reading the record.
 	Format uint64 `cbor:"17,keyasint,omitempty"`
@@ -57,7 +57,7 @@ type Record struct {
 	Doubted []chain.Entry `cbor:"21,keyasint,omitempty"`
 	// Tallies holds the approvals that the admin has seen, its own among them, of the changes in Approved, Votes and Witnessed.
 	Tallies []chain.Tally `cbor:"30,keyasint,omitempty"`
-	// Authority is the newest that the admin has seen accepted, once it has seen the log in format 4.
+	// Authority is the newest that the admin has seen accepted.
 	Authority *removal.Authority `cbor:"40,keyasint,omitzero"`
 	// Pledges holds the delegates' requests that the key has signed, until the log has spent their uses.
 	Pledges []Pledge `cbor:"50,keyasint,omitempty"`

@@ -37,8 +37,6 @@ const (
 	ErrMayBeSaved    wire.Refusal = "may-be-saved"
 	ErrUndroppable   wire.Refusal = "undroppable"
 	ErrUnsealed      wire.Refusal = "awaiting-seal"
-	ErrHandover      wire.Refusal = "strands-a-removal"
-	ErrRetiring      wire.Refusal = "retiring"
 	ErrReseat        wire.Refusal = "reseat"
 	ErrTrustsDenials wire.Refusal = "trusts-denials"
 	ErrFrozen        wire.Refusal = "frozen"
@@ -132,7 +130,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 	}
 	s.resendTallies(l)
 	for _, o := range s.Record.Orders {
-		if !s.withheld(l, o.Keys) && !s.newerThan(l, o) {
+		if !s.withheld(l, o.Keys) && !s.heldBack(l, o) {
 			_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 		}
 	}
@@ -202,7 +200,7 @@ func (s *Signer) rules() []rule {
 	return []rule{
 		s.upward, s.opensOnASavedEntry, s.unfrozen, s.settledAdmins,
 		s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder, s.logsRemovalsOnce,
-		s.handsOver, s.completesNothingUnseen, s.holdsWithdrawals, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
+		s.adoptsSignedRemovals, s.completesNothingUnseen, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	}
 }
 
@@ -262,9 +260,6 @@ func (s *Signer) Vote(e chain.Entry) error {
 		return err
 	}
 	s.Record.note(s.View, Ballot{Entry: e, Vote: v}, c.parent)
-	if err := s.signOrderApart(c.removes(), v); err != nil {
-		return err
-	}
 
 	// A vote along a queue changes one entry. Reading them all each time would cost the queue's square.
 	savedOthers := len(news.Saved) > 1 || len(news.Saved) == 1 && news.Saved[0] != held

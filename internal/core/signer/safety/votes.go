@@ -246,13 +246,8 @@ func (s *Signer) logsRemovalsOnce(c *candidate) error {
 }
 
 // Outdated reports whether an opener omits or reorders entries that may only since have turned
-// out to be saved, or any entry a withdrawal. Those who know that will not sign it, so its voters must not wait for them.
+// out to be saved. Those who know that will not sign it, so its voters must not wait for them.
 func (s *Signer) Outdated(n *chain.Node) bool {
-	if n.LowersQuorum() && !n.Quorate() {
-		if c, err := s.apply(n.Entry); err == nil && s.holdsWithdrawals(c) != nil {
-			return true
-		}
-	}
 	if !n.Header.Opener() || n.Header.Reseat {
 		return false
 	}

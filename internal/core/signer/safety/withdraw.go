@@ -363,9 +363,7 @@ func (s *Signer) signWords() error {
 		s.read(s.afresh())
 	}
 	// Others may say that its earlier signatures were withdrawn, so a renewal takes new ones.
-	if s.Head.Header.Format >= chain.HeardFormat && !s.retiring {
-		rest = append(rest, yes.Keys...)
-	}
+	rest = append(rest, yes.Keys...)
 	if rest = lists.Filter(rest, func(key wire.Key) bool { return !s.withdrew(key) && !Removed(s.Head.Roster, key) }); err == nil && len(rest) > 0 {
 		err = s.signOrder(rest)
 	}
@@ -406,9 +404,6 @@ func (s *Signer) voteAgain() error {
 		}
 		_, _ = s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: []chain.Vote{v}}}}) // the record offers it again
 		s.Record.Votes[i].Vote, again = v, true
-		if err := s.signOrderApart(n.Removes, v); err != nil {
-			return err
-		}
 	}
 	if again {
 		s.read(s.Ledger)

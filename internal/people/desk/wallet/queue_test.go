@@ -20,7 +20,7 @@ type office struct {
 	records [][]byte
 }
 
-func newOffice(t *testing.T) *office { return newOfficeIn(t, chain.ApprovalFormat) }
+func newOffice(t *testing.T) *office { return newOfficeIn(t, roster.MergeFormat) }
 
 func newOfficeIn(t *testing.T, format uint64) *office {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Format: format, Devices: chaintest.Clinics(1, 5)})
@@ -157,7 +157,7 @@ func TestAGrowthThatClosesAQuorumWaitsForTheDesksCheck(t *testing.T) {
 }
 
 func TestAnAdminWhoTookASuspensionBackIsOverruledOnlyByAQuorumOfOthers(t *testing.T) {
-	for _, format := range []uint64{4, roster.LatestFormat} {
+	for _, format := range []uint64{roster.MergeFormat, roster.LatestFormat} {
 		if !suspendsAgain(t, format, 2) || suspendsAgain(t, format, 3) {
 			t.Errorf("in format %d, want the phone suspended after two others rejected the first alarm, and not after three", format)
 		}
