@@ -42,7 +42,7 @@ func (c *Service) ResumeVerified(storage Storage, held []Filed) { c.verified.res
 
 // A cabinet holds up to room receipts. Past that it drops those of the oldest removal.
 type cabinet struct {
-	sigs        map[wire.Key]map[wire.Key]Signed // by barred key, then by device
+	sigs        map[wire.Key]map[wire.Key]Signed // by barred key or a list's root, then by device
 	barred      []wire.Key                       // oldest first
 	count, room int
 	storage     Storage // may be nil
@@ -144,9 +144,32 @@ func (c *Service) isVoucher() bool { return c.facts.Roster.Authority().IsVoucher
 
 func (c *Service) offered(from wire.Key, offer []Signed) {
 	for _, s := range offer {
-		if c.isVoucher() && c.facts.Barred(s.Key) {
-			c.cache.file(s.Key, s.under(from))
+		if !c.isVoucher() || !c.facts.Barred(s.Key) {
+			continue
 		}
+		if s.List == (Listing{}) {
+			c.cache.file(s.Key, s.under(from))
+		} else if l := c.listOf(s.Key); l != nil && l.root == s.List.Root {
+			s.List.Path = ""
+			c.cache.file(wire.Key(l.root), s.under(from))
+		}
+	}
+}
+
+// onFile returns a function that finds a device's receipt for a key: its own, or else that for its list.
+func (c *Service) onFile(barred wire.Key) func(device wire.Key) (Signed, bool) {
+	var wholes map[wire.Key]Signed
+	var path string
+	if l := c.listOf(barred); l != nil {
+		wholes, path = c.cache.sigs[wire.Key(l.root)], l.path(barred)
+	}
+	return func(device wire.Key) (Signed, bool) {
+		if s, filed := c.cache.sigs[barred][device]; filed {
+			return s, true
+		}
+		s, filed := wholes[device]
+		s.List.Path = path
+		return s, filed && !s.List.leavesOut(barred)
 	}
 }
 
@@ -160,9 +183,10 @@ func (c *Service) canvassed(now time.Duration, from wire.Key, q *Canvass) error 
 		c.cache.refreshFormats(now)
 	}
 	batch := Batch{Barred: q.Barred, Held: now - c.facts.LoggedBy.before(q.Barred, c.facts.inOffice(since))}
+	onFile := c.onFile(q.Barred)
 	for _, device := range q.Devices {
 		_, member := c.facts.Roster.Member(device)
-		switch s, filed := c.cache.sigs[q.Barred][device]; {
+		switch s, filed := onFile(device); {
 		case filed:
 			batch.Receipts = append(batch.Receipts, s)
 		case device == c.self.Public():
@@ -176,5 +200,6 @@ func (c *Service) canvassed(now time.Duration, from wire.Key, q *Canvass) error 
 			c.cache.want(demand{q.Barred, device})
 		}
 	}
+	batch.Receipts = Pack(batch.Receipts)
 	return c.deliver(now, from, Message{Batch: &batch})
 }

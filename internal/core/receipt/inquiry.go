@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
@@ -149,9 +150,10 @@ func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
 
 // Verify returns those of some receipts for a barred key whose signatures are good.
 func Verify(scope wire.Scope, barred wire.Key, receipts []Signed) (good []Signed) {
+	receipts = lists.Filter(receipts, func(s Signed) bool { return s.List.covers(barred) })
 	claims := make([]wire.Claim, len(receipts))
 	for i, s := range receipts {
-		claims[i] = wire.Claim{Key: s.Key, Message: statement(scope, barred, s.Times), Sig: s.Sig}
+		claims[i] = wire.Claim{Key: s.Key, Message: s.statement(scope, barred), Sig: s.Sig}
 	}
 	// One device's bad receipt must not hide those of its whole site.
 	allGood := scope.Verify(claims...)
@@ -266,11 +268,11 @@ func (c *Service) canvass(now time.Duration, q *inquiry) error {
 		}
 	}
 	for _, to := range collectors.all {
-		lists := slices.Collect(slices.Chunk(missing[to], maxList))
-		if _, told := q.held[to]; !told && len(lists) == 0 {
-			lists = append(lists, nil)
+		parts := slices.Collect(slices.Chunk(missing[to], maxList))
+		if _, told := q.held[to]; !told && len(parts) == 0 {
+			parts = append(parts, nil)
 		}
-		for _, devices := range lists {
+		for _, devices := range parts {
 			if err := c.deliver(now, to, Message{Canvass: &Canvass{Barred: q.barred, Devices: devices}}); err != nil {
 				return err
 			}
@@ -290,7 +292,7 @@ func (c *Service) gathered(now time.Duration, from wire.Key, b *Batch) error {
 	if at, ok := q.held[from]; !ok || now-b.Held < at {
 		q.held[from] = now - b.Held
 	}
-	fresh := slices.DeleteFunc(slices.Clone(b.Receipts), func(s Signed) bool {
+	fresh := slices.DeleteFunc(Unpack(b.Receipts), func(s Signed) bool {
 		_, member := c.facts.Roster.Member(s.Key)
 		_, signed := q.signed[s.Key]
 		return !member || signed

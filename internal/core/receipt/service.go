@@ -28,7 +28,7 @@ const (
 // A Message is what one Service sends another. Exactly one field is set. The
 // transport authenticates its sender, and may lose, delay or repeat it.
 type Message struct {
-	// Offer holds the sender's own receipts.
+	// Offer holds the sender's own receipts. That for a list comes under any of its keys.
 	Offer []Signed `cbor:"1,keyasint,omitempty"`
 	// Demand asks for the receiver's receipt for a key.
 	Demand  *wire.Key `cbor:"2,keyasint,omitempty"`
@@ -48,7 +48,8 @@ type Batch struct {
 	_      struct{} `cbor:",toarray"`
 	Barred wire.Key
 	// Held is how long, at least, the voucher has had the order on disk under the present sealers, or has had it in its log.
-	Held     time.Duration
+	Held time.Duration
+	// Receipts is packed.
 	Receipts []Signed
 }
 
@@ -58,6 +59,8 @@ type Facts struct {
 	Barred func(wire.Key) bool
 	// Times gives what this device saw of a barred key. It may be nil.
 	Times func(wire.Key) Times
+	// RemovedWith gives the keys that one certificate removed with a barred key, in order, if that is known. It may be nil.
+	RemovedWith func(wire.Key) []wire.Key
 	// BarredBy and LoggedBy date a key's bar, and the acceptance of its removal.
 	BarredBy, LoggedBy Dates
 	// SeatedBy is a time by which the present sealers had taken office. Only a device that is no voucher may leave it nil.
@@ -103,10 +106,11 @@ type Service struct {
 	// unsynced counts the updates that are not on disk. Nothing is signed or claimed meanwhile.
 	unsynced int
 	syncedAt time.Duration
-	fresh    []wire.Key                 // barred by those updates
+	fresh    [][]wire.Key               // barred by each of those updates
 	since    map[wire.Key]time.Duration // when recent orders reached the disk
-	owed     []wire.Key
+	owed     [][]wire.Key
 	owedAt   time.Duration
+	lists    []*list // newest first
 
 	// cache holds what devices have left with this voucher, and verified what this device's own inquiries have gathered.
 	cache     cache
@@ -126,7 +130,9 @@ func New(scope wire.Scope, self wire.Signer, facts Facts, now time.Duration, sen
 func (c *Service) Update(facts Facts, barred []wire.Key) {
 	c.facts = facts
 	c.unsynced++
-	c.fresh = append(c.fresh, barred[:min(len(barred), maxRemembered-len(c.fresh))]...)
+	if len(barred) > 0 {
+		c.fresh = append(c.fresh, barred)
+	}
 }
 
 // Synced says that the oldest unsynced Update is on disk.
@@ -134,10 +140,11 @@ func (c *Service) Synced(now time.Duration) {
 	if c.unsynced--; c.unsynced > 0 {
 		return
 	}
-	if len(c.since)+len(c.fresh) > maxRemembered {
+	fresh := slices.Concat(c.fresh...)
+	if len(c.since)+len(fresh) > maxRemembered {
 		clear(c.since)
 	}
-	for _, key := range c.fresh {
+	for _, key := range fresh[max(0, len(fresh)-maxRemembered):] {
 		c.since[key] = now
 	}
 	if len(c.owed) == 0 {
@@ -145,8 +152,7 @@ func (c *Service) Synced(now time.Duration) {
 		spread := quiet + turn*time.Duration(max(0, c.facts.Neighbours-burst))
 		c.owedAt = now + quiet + spread*time.Duration(self[0])/256
 	}
-	// Past one message's worth, receipts are signed only on demand.
-	c.owed = append(c.owed, c.fresh[:min(len(c.fresh), maxList-len(c.owed))]...)
+	c.owed = append(c.owed, c.fresh...)
 	c.fresh, c.syncedAt = nil, now
 }
 
@@ -167,7 +173,7 @@ func (c *Service) Receive(now time.Duration, from wire.Key, m Message) error {
 		c.noteReader(now, from, m.Offer)
 		c.offered(from, m.Offer)
 	case m.Demand != nil:
-		return c.offer(now, from, []wire.Key{*m.Demand})
+		return c.offer(now, from, func() ([]Signed, error) { return c.signEach([]wire.Key{*m.Demand}) })
 	case m.Canvass != nil:
 		return c.canvassed(now, from, m.Canvass)
 	case m.Batch != nil:
@@ -182,7 +188,7 @@ func (c *Service) Receive(now time.Duration, from wire.Key, m Message) error {
 func (c *Service) Step(now time.Duration) (time.Duration, error) {
 	wake, err := c.stepInquiries(now)
 	wake = min(wake, c.stepDemands(now))
-	if len(c.owed) == 0 || err != nil {
+	if len(c.owed) == 0 || c.unsynced > 0 || err != nil {
 		return wake, err
 	}
 	if now < c.owedAt {
@@ -192,28 +198,10 @@ func (c *Service) Step(now time.Duration) (time.Duration, error) {
 	c.owed = nil
 	if self, ok := c.facts.Roster.Member(c.self.Public()); ok {
 		if to, ok := newCollectors(c.facts).of(self, 0); ok {
-			err = c.offer(now, to, owed)
+			err = c.offer(now, to, func() ([]Signed, error) { return c.signOwed(owed) })
 		}
 	}
 	return wake, err
-}
-
-// offer signs receipts for those of keys whose orders are on disk.
-func (c *Service) offer(now time.Duration, to wire.Key, keys []wire.Key) error {
-	var offer []Signed
-	for _, key := range keys {
-		if _, held := c.heldSince(key); held {
-			s, err := c.sign(key)
-			if err != nil {
-				return fmt.Errorf("sign a receipt: %w", err)
-			}
-			offer = append(offer, s.under(key))
-		}
-	}
-	if len(offer) == 0 {
-		return nil
-	}
-	return c.deliver(now, to, Message{Offer: offer})
 }
 
 // deliver reaches this device itself without the network.

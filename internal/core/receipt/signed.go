@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"fmt"
+
 	"qmesh/internal/base/wire"
 )
 
@@ -11,6 +13,8 @@ type Signed struct {
 	Sig wire.Sig
 	// Times is zero in a log of format 1, whose devices may be unable to read it.
 	Times Times
+	// List is zero in a receipt for one key.
+	List Listing
 }
 
 // Times is what a device saw of a barred key, in Unix milliseconds by its own clock.
@@ -36,10 +40,21 @@ type (
 		Sig   wire.Sig
 		Times Times
 	}
+	listed struct {
+		_          struct{} `cbor:",toarray"`
+		Key        wire.Key
+		Sig        wire.Sig
+		Times      Times
+		Root       wire.Hash
+		Seen, Path []byte
+	}
 )
 
-// MarshalCBOR leaves out times that are zero.
+// MarshalCBOR leaves out a listing or times that are zero.
 func (s Signed) MarshalCBOR() ([]byte, error) {
+	if l := s.List; l != (Listing{}) {
+		return wire.Encode(listed{Key: s.Key, Sig: s.Sig, Times: s.Times, Root: l.Root, Seen: []byte(l.Seen), Path: []byte(l.Path)}), nil
+	}
 	if s.Times == (Times{}) {
 		return wire.Encode(untimed{Key: s.Key, Sig: s.Sig}), nil
 	}
@@ -48,36 +63,56 @@ func (s Signed) MarshalCBOR() ([]byte, error) {
 
 // UnmarshalCBOR is the inverse of MarshalCBOR.
 func (s *Signed) UnmarshalCBOR(data []byte) error {
-	const pair = 0x82 // starts an array of two
-	if len(data) > 0 && data[0] == pair {
+	const pair, six = 0x82, 0x86 // start arrays of those lengths
+	switch {
+	case len(data) > 0 && data[0] == pair:
 		u, err := wire.Decode[untimed](data)
 		*s = Signed{Key: u.Key, Sig: u.Sig}
 		return err
+	case len(data) > 0 && data[0] == six:
+		l, err := wire.Decode[listed](data)
+		*s = Signed{l.Key, l.Sig, l.Times, Listing{l.Root, string(l.Seen), string(l.Path)}}
+		if err == nil && len(l.Seen) > maxSeen*hintSize {
+			return fmt.Errorf("%w: a receipt leaves out at most %d keys of its list", wire.ErrOversized, maxSeen)
+		}
+		return err
 	}
 	t, err := wire.Decode[timed](data)
-	*s = Signed{t.Key, t.Sig, t.Times}
+	*s = Signed{Key: t.Key, Sig: t.Sig, Times: t.Times}
 	return err
 }
 
-func statement(scope wire.Scope, barred wire.Key, times Times) []byte {
-	if times == (Times{}) {
+// statement returns what a receipt for a barred key signs.
+func (s Signed) statement(scope wire.Scope, barred wire.Key) []byte {
+	switch {
+	case s.List != Listing{}:
+		return wire.Message(scope, "receipt/3", listed{Times: s.Times, Root: s.List.Root, Seen: []byte(s.List.Seen)})
+	case s.Times == Times{}:
 		return wire.Message(scope, "receipt/1", barred)
 	}
-	return wire.Message(scope, "receipt/2", timed{Key: barred, Times: times})
+	return wire.Message(scope, "receipt/2", timed{Key: barred, Times: s.Times})
+}
+
+func (s Signed) signed(scope wire.Scope, device wire.Signer, barred wire.Key) (_ Signed, err error) {
+	s.Key = device.Public()
+	s.Sig, err = device.Sign(s.statement(scope, barred))
+	return s, err
 }
 
 // Sign makes a device's receipt for a barred key, under the device's own key.
 func Sign(scope wire.Scope, device wire.Signer, barred wire.Key, times Times) (Signed, error) {
-	sig, err := device.Sign(statement(scope, barred, times))
-	return Signed{device.Public(), sig, times}, err
+	return Signed{Times: times}.signed(scope, device, barred)
+}
+
+func (c *Service) times(barred wire.Key) Times {
+	if c.facts.Times == nil || c.facts.Roster.Format() < 2 {
+		return Times{}
+	}
+	return c.facts.Times(barred)
 }
 
 func (c *Service) sign(barred wire.Key) (Signed, error) {
-	var times Times
-	if c.facts.Times != nil && c.facts.Roster.Format() >= 2 {
-		times = c.facts.Times(barred)
-	}
-	return Sign(c.scope, c.self, barred, times)
+	return Sign(c.scope, c.self, barred, c.times(barred))
 }
 
 // under returns the same receipt under the other of its two keys.

@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/receipt"
 )
@@ -19,12 +20,23 @@ func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
 	facts := receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
 	v.noteSeating()
-	facts.SeatedBy, facts.BarredBy = v.seating.by, v.dated
+	facts.SeatedBy, facts.BarredBy, facts.RemovedWith = v.seating.by, v.dated, v.r.removedWith
 	facts.LoggedBy = func(key wire.Key) (time.Duration, bool) { return v.dated(logging(key)) }
 	if v.around != nil {
 		facts.Neighbours = len(v.around.Nearby)
 	}
 	return facts
+}
+
+// removedWith is receipt.Facts.RemovedWith.
+func (r *Replica) removedWith(key wire.Key) []wire.Key {
+	if d, _ := account.ReadDecision(r, key); d.Certificate != nil { // a note that is lost only costs more receipts
+		return d.Certificate.Keys()
+	}
+	if held := r.ledger.Certificates(key); held != nil {
+		return held[0].Keys()
+	}
+	return nil
 }
 
 func (v *vouching) newReceipts() *receipt.Service {

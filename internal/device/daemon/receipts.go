@@ -45,7 +45,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 		return api.Receipts{
 			Device: d.View().Roster.Label(key), Key: key, Head: r.Ledger().Head().Hash,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
-			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(report.Receipts),
+			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(receipt.Pack(report.Receipts)),
 		}, err
 	})
 	if err == nil && len(found.Unheard) > 0 {

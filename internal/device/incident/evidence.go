@@ -51,7 +51,7 @@ func (e Evidence) message(scope wire.Scope) []byte {
 
 // Seal signs and encodes the evidence.
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
-	e.Version, e.Gatherer = version, gatherer.Public()
+	e.Version, e.Gatherer, e.Receipts = version, gatherer.Public(), receipt.Pack(e.Receipts)
 	e.Sig, err = gatherer.Sign(e.message(scope))
 	return wire.Encode(e), err
 }
@@ -88,7 +88,7 @@ func (e Evidence) verify(l *chain.Ledger) error {
 	switch {
 	case !member || l.Barred(e.Gatherer) || !scope.Verify(wire.Claim{Key: e.Gatherer, Message: e.message(scope), Sig: e.Sig}):
 		return fmt.Errorf("%w: no member signed this record", wire.ErrForged)
-	case len(receipt.Verify(scope, e.Device, e.Receipts)) < len(e.Receipts):
+	case len(receipt.Verify(scope, e.Device, receipt.Unpack(e.Receipts))) < len(e.Receipts):
 		return fmt.Errorf("%w: a receipt in the record", wire.ErrForged)
 	}
 	for _, report := range e.Reports {
