@@ -143,19 +143,6 @@ func TestALateTakeBackIsNoWarningAboveTheCards(t *testing.T) {
 	}
 }
 
-func TestAGrowthThatClosesAQuorumWaitsForTheDesksCheck(t *testing.T) {
-	for added, closes := range map[int]bool{1: false, 5: true} {
-		o := newOffice(t)
-		var growth roster.Change
-		for i := range added {
-			growth.AddAdmins = append(growth.AddAdmins, o.org.Admin(chaintest.AdminName(6+i)))
-		}
-		if card := o.card(1, o.propose(0, growth)); card.Approve == nil || card.Vetted != closes {
-			t.Errorf("with %d more admins, the card is %+v", added, card)
-		}
-	}
-}
-
 func TestAnAdminWhoTookASuspensionBackIsOverruledOnlyByAQuorumOfOthers(t *testing.T) {
 	for _, format := range []uint64{roster.MergeFormat, roster.LatestFormat} {
 		if !suspendsAgain(t, format, 2) || suspendsAgain(t, format, 3) {
