@@ -50,7 +50,7 @@ func (l *Ledger) meant(n *Node, votes []Vote) []Vote {
 // markWithdrawn sets Node.Withdrawn.
 func (l *Ledger) markWithdrawn(nodes ...*Node) {
 	for _, n := range nodes {
-		backers := counted(&n.Header, l.meant(n, n.Votes))
+		backers := l.servingFirst(n, l.meant(n, n.Votes))
 		if len(backers) < len(n.Votes) && !quorate(&n.Header, n.judges, backers) && n.Quorate() {
 			backers = counted(&n.Header, n.Votes)
 		}
@@ -61,6 +61,23 @@ func (l *Ledger) markWithdrawn(nodes ...*Node) {
 			}
 		}
 	}
+}
+
+// servingFirst returns some votes on an entry that count together. Short of a quorum, a retired admin's never takes the place of a
+// serving admin's. No device takes a retired admin's withdrawal, so one that came later cannot tell which of the two is still meant.
+func (l *Ledger) servingFirst(n *Node, votes []Vote) []Vote {
+	most := counted(&n.Header, votes)
+	if len(most) == len(votes) || quorate(&n.Header, n.judges, most) {
+		return most
+	}
+	serves := func(v Vote) bool { return l.head.mandate.isAdmin(v.Admin) }
+	kept := counted(&n.Header, lists.Filter(votes, serves))
+	for _, v := range votes {
+		if with := append(slices.Clip(kept), v); !serves(v) && len(counted(&n.Header, with)) == len(with) {
+			kept = with
+		}
+	}
+	return kept
 }
 
 // Backers returns the admins whose votes on the entry count.
