@@ -40,3 +40,26 @@ lease, so no time is given for it.
 A voucher sent at most 2,000 demands a second, and dropped the rest of a canvass. The asker lists the missing devices in the same order each time, so with 5,000 off,
 the same 2,000 were asked for ever and most of eight online devices never. A shuffle would have made that a matter of luck, and asking linked devices first helps only those on the voucher's
 own LAN. Demands now wait in one queue, at the same rate, so each device is asked within 2.5 s there and within 5 s at 9,800.
+
+## Large removals
+
+Every device offered 128 receipts after a large removal. That was most of what the hubs relayed, it proved only those 128 keys, and a theft just behind found no room.
+
+| option | why not |
+|---|---|
+| offer only eight | a prototype cut the relayed bytes by about 70%, but a device that goes off leaves less proof |
+| sign the hash of the list | whoever verifies one key needs the whole list, 160 kB for 5,000, and a device that joined later has none |
+| a tree whose leaves hold each key's times | every device's tree differs, so each of a record's 9,800 receipts needs its own path of 416 bytes |
+| **a tree of the keys alone** | built. All devices share a path, which a batch or a record gives once |
+
+The losers were weighed by arithmetic. A list's receipt says that no packet came from any of its keys, so it names the keys that did send one, and those get receipts of their own.
+Past 16 of them, as at a server, the device signs 128 single ones as before, the senders first. Its time of cut-off is the latest of the list's.
+
+| keys removed | one device's offer, before | now | keys proved once it is off, before | now |
+|---|---|---|---|---|
+| 1 | 124 bytes | 124 | 1 | 1 |
+| 300 | 15,492 | 160 | 128 | 300 |
+| 5,000 | 15,492 | 160 | 128 | 5,000 |
+
+`TestOneReceiptProvesEveryKeyOfALargeRemoval` counts those, without the transport's headers. Release 66a9f5b0 refuses a whole message for a receipt that it cannot read, so lists wait for format 6.
+In every format the smallest removals are offered first. Before format 6 a theft can still miss its place if a device hears of it in the same message as a large removal. It is then signed on demand.
