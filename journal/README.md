@@ -9,6 +9,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 |---|---|
 | **The log** | |
 | [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
+| [old-formats](old-formats.md) | What must still work in a log of formats 1 to 4, and what could be deleted? |
 | [format-6](format-6.md) | Which facts did devices guess about subnets and phones, and what can a switch truly say? |
 | [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
 | [approving-once](approving-once.md) | How can proposals and approvals interleave over days without anyone signing twice? |

@@ -5,4 +5,4 @@
 - **Cause.** The note of the first quorum was deleted if the same entry landed.
 - **Fix.** It is kept if that entry has gained votes, and the audit names that quorum.
 - **Cost.** A device that first hears all seven votes together still cannot tell. The wait for denials is format 3's own.
-- **Test.** `TestVotesAfterTheQuorumDoNotDecideAChange` in `internal/core/account`. `TestKnownIssueVotesPastTheQuorumPassForDecidersInFormat3` in `internal/device/daemon` shows what is left.
+- **Test.** `TestVotesAfterTheQuorumDoNotDecideAChange` in `internal/core/account`. A device that cannot tell now names nobody: `TestVotesPastTheQuorumNameNoDecidersInFormat3` in `internal/device/daemon`.

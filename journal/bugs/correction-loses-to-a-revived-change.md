@@ -15,4 +15,4 @@
 | Yield to a correction that waits | One admin could then be rid of a saved expiry by proposing its end |
 | Have each correction follow the revival's id too | It is safe, and the likeliest. But every prompt and log would name a change that does not exist, and a part of a change has no id that can be foretold |
 
-- **Test.** `correction_test.go` in `internal/core/signer`. For format 3, which is frozen, `TestACorrectionStillLosesToTheRevivalOfWhatItFollows` is expected to fail.
+- **Test.** `correction_test.go` in `internal/core/signer`. For format 3, which is frozen, `TestLimitInFormat3ACorrectionLosesToTheRevivalOfWhatItFollows` shows the limit. Only an earlier release can still propose either change there.

@@ -60,7 +60,7 @@ func TestInFormat4NoGatewayTakesAnotherClinicsUniqueAddresses(t *testing.T) {
 }
 
 // This is expected to fail: it passes while the bug shows. Format 3 is released, and its entries must give the addresses that they always gave.
-func TestKnownInFormat3ARouteBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
+func TestLimitInFormat3ARouteBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Format: 3, Devices: chaintest.Clinics(2, 3)})
 	holder, gateway, subnet := org.Key("clinic-1-gateway"), org.Key("clinic-2-gateway"), []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
 	r := org.Head.Roster

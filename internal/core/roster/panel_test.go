@@ -23,7 +23,7 @@ func TestTwoWaitingPanelsConflictAndEndAlikeInEitherOrder(t *testing.T) {
 }
 
 // This passes while its fault shows.
-func TestKnownIssueInFormat4TwoWaitingPanelsShowNoConflict(t *testing.T) {
+func TestLimitInFormat4TwoWaitingPanelsShowNoConflict(t *testing.T) {
 	hubs := []wire.Key{key("first"), key("bystander")}
 	r := apply(t, pairedCoop(t, 4), roster.Change{AddVouchers: hubs})
 	if len(r.Conflicts([]roster.Change{{Seen: r.Revision(), Panel: new(hubs[:1])}, {Seen: r.Revision(), Panel: new(hubs[1:])}}, 2)) > 0 {

@@ -12,13 +12,13 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// These are expected to fail, and so pass only while their faults show.
+// These show known issues and limits, and so pass only while those last.
 
-func TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList(t *testing.T) {
+func TestLimitInFormat3ASiteThatKnowsTooSmallAQuorumLeavesOutAMixedList(t *testing.T) {
 	w := newWorldIn(t, 3, 9, 0)
 	_, clinic := w.mixedList()
 	if barred, _ := w.read(clinic, w.text(w.mesh)); barred {
-		t.Fatal("the text is now enough: take this out of the known issues")
+		t.Fatal("the text is now enough: take this out of the limits")
 	}
 }
 
@@ -31,7 +31,7 @@ func TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost(t *testing.T) {
 	}
 }
 
-func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
+func TestLimitInFormat3ASiteThatMissedARetirementLeavesOutAMixedList(t *testing.T) {
 	w := newWorldIn(t, 3, 9, 0)
 	clinic, both := w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
@@ -40,19 +40,19 @@ func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
 		t.Error("the sender is not told whose signature is lost")
 	}
 	if barred, _ := w.read(clinic, w.text(w.mesh)); barred {
-		t.Fatal("the text is now enough: take this out of the known issues")
+		t.Fatal("the text is now enough: take this out of the limits")
 	}
 	if barred, err := w.read(clinic, append(w.text(w.mesh), signer.Short(w.org.Order(both[:1], w.key(1))))); !barred {
 		t.Fatalf("a signature on that device alone does not help: %v", err)
 	}
 }
 
-func TestTheFormerQuorumStillRemovesADeviceAtASiteThatMissedTheRise(t *testing.T) {
+func TestLimitTheFormerQuorumRemovesADeviceAtASiteThatMissedTheRise(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	clinic := w.mesh.Clone()
 	w.raiseToSeven()
 	if w.signAgainst(clinic, 1, 2, 3, 4, 5); !clinic.Barred(w.org.Key(texted)) {
-		t.Fatal("five no longer remove it there: take this out of the known issues")
+		t.Fatal("five no longer remove it there: take this out of the limits")
 	}
 }
 
@@ -64,9 +64,9 @@ func inFormat(t *testing.T, format uint64) *world {
 	return w
 }
 
-func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
+func TestLimitInFormat3ACorrectionLosesToTheRevivalOfWhatItFollows(t *testing.T) {
 	if correctionHolds(t, func(w *world, edit string) { w.cancelAsBefore(1, edit, w.add("later")) }) {
-		t.Fatal("the correction now holds: take this out of the known issues")
+		t.Fatal("the correction now holds: take this out of the limits")
 	}
 }
 
@@ -123,13 +123,13 @@ func TestLimitALiarWithAHiddenSealForksTheLogOnceTheVouchersAreCalledDestroyed(t
 	_, _ = w.tryReseat(3, w.mesh, "clinic-1-device-1")
 	w.persist(1, 2, 3)
 	if !secret.Accepted(sealed.Ref()) || w.mesh.Head().Header.Position == 0 || w.mesh.Accepted(sealed.Ref()) {
-		t.Fatalf("the log no longer forks: take this out of the known issues\n%s", w)
+		t.Fatalf("the log no longer forks: take this out of the limits\n%s", w)
 	}
 }
 
-// This is expected to fail. The only room for the mark is in the vote's order, which the first two releases could then not read.
-func TestKnownIssueInFormat3AVoteForARemovalHidesARecovery(t *testing.T) {
+// This is a limit. The only room for the mark is in the vote's order, which the first two releases could then not read.
+func TestLimitInFormat3AVoteForARemovalHidesARecovery(t *testing.T) {
 	if removalByARecoveredKey(t, 3).Recovered() {
-		t.Fatal("the vote is now marked: take this out of the known issues")
+		t.Fatal("the vote is now marked: take this out of the limits")
 	}
 }

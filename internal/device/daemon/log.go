@@ -138,7 +138,7 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 			}
 			c.SavedBy, _ = signatures(votes, judges.Authority)
 			c.Carried = c.Carried || !switches && judges.TakesApprovals(h.Format, &deed.Change) // whoever sent the entry has left them out
-			if h.Format < chain.ApprovalFormat && len(e.Approvers(c)) > judges.Authority.K { // any admin votes unasked for what a quorum has
+			if h.Format < chain.ApprovalFormat && len(e.Approvers(c)) > judges.Authority.K {    // any admin votes unasked for what a quorum has
 				c.Carried, c.SavedBy = true, nil
 			}
 		}
