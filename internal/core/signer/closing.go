@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // Outgrows returns the positions of the open authorities that a change would close by growth or retirements.
@@ -26,11 +26,6 @@ func (s *Session) Outgrows(c roster.Change) (positions []uint64) {
 	return positions
 }
 
-// ClosesUnasked reports whether a change outgrows a quorum that the log's format cannot keep open.
-func (s *Session) ClosesUnasked(c roster.Change) bool {
-	return !c.Close && s.Ledger.Roster().CheckFormat(&roster.Change{KeepOpen: s.Outgrows(c)}) != nil
-}
-
 // RetiresAQuorum reports whether a change of admins leaves enough retired keys to make a quorum that is open today.
 func (s *Session) RetiresAQuorum(c roster.Change) bool {
 	after := s.afterStep(c)
@@ -42,8 +37,9 @@ func (s *Session) RetiresAQuorum(c roster.Change) bool {
 }
 
 // afterStep returns the roster once c and the changes of admins that wait have landed, or nil if c can close no authority.
+// An older log takes only a thaw, and cannot keep one open.
 func (s *Session) afterStep(c roster.Change) *roster.Roster {
-	if len(c.AddAdmins)+len(c.DropAdmins) == 0 || s.Head.Header.Format < chain.CertificateFormat {
+	if len(c.AddAdmins)+len(c.DropAdmins) == 0 || s.Head.Header.Format < safety.FirstWorkingFormat {
 		return nil
 	}
 	beside := plain(inOrder(changesOf(others(s.Beside(), &c, (*roster.Change).TouchesAdmins))))

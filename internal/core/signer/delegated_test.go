@@ -34,7 +34,9 @@ func staff(name string, tags ...string) chaintest.Device {
 	return chaintest.Device{Name: name, Networks: []string{"clinic-1"}, Tags: append(tags, "staff")}
 }
 
-func newHelpdesk(t testing.TB, uses int) *helpdesk {
+func newHelpdesk(t testing.TB, uses int) *helpdesk { return newHelpdeskIn(t, 0, uses) }
+
+func newHelpdeskIn(t testing.TB, format uint64, uses int) *helpdesk {
 	w := newWorld(t, 9, 0)
 	voucher, far, untagged, stock := staff("voucher"), staff("far"), staff("untagged"), staff("stock")
 	voucher.Voucher, far.Networks, untagged.Tags, stock.Via = true, []string{"clinic-1", "clinic-3"}, nil, "has-phones"
@@ -42,7 +44,7 @@ func newHelpdesk(t testing.TB, uses int) *helpdesk {
 	for i := range 40 {
 		devices = append(devices, staff(fmt.Sprint("phone", i), "phone"))
 	}
-	w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: devices, Cheap: true})
+	w.org = chaintest.New(chaintest.Spec{Format: format, Admins: 9, Devices: devices, Cheap: true})
 	w.mesh = w.org.Ledger()
 	h := &helpdesk{world: w, refusals: map[wire.Hash]error{}}
 	c := chaintest.Delegate(uses, h.time().Add(24*time.Hour))

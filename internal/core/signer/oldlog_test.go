@@ -122,3 +122,25 @@ func TestNoQuorumOfMostlyRetiredKeysRemovesInAnOldLog(t *testing.T) {
 		t.Errorf("barred: %t, and the clinic reports %v", w.mesh.Barred(key), clinic.Outdated())
 	}
 }
+
+func TestInFormat4AHelpdeskOnlyRemovesAndCanBeRevoked(t *testing.T) {
+	h := newHelpdeskIn(t, 4, 10)
+	hired := h.ask(h.hire("new"))
+	h.ask(h.remove("laptop"))
+	h.serve(1, 2, 3, 4, 5)
+	if h.expect("-new", "-laptop"); !errors.Is(h.refusals[hired], roster.ErrOldFormat) {
+		t.Errorf("the agents answer %v", h.refusals[hired])
+	}
+	_, err := h.begin(1, h.mesh).Prepare(signer.Proposal{Change: roster.Change{Revoke: []wire.Key{h.mesh.Roster().Delegations()[0].Key}}})
+	h.must(err)
+}
+
+// The lost vouchers may have sealed the retirement, so the reseat needs the admins' approval of it.
+func TestAReseatInAnOldLogCanAdoptWhatAwaitsTheSwitch(t *testing.T) {
+	w := inFormat(t, 4)
+	w.stalled = true
+	id := w.propose(1, w.mesh, w.retiring(9))
+	w.approve(w.mesh, id, 2, 3, 4)
+	_, _ = w.tryReseat(5, w.mesh, "clinic-1-device-1")
+	w.must(w.begin(5, w.mesh).Misapplied(w.item(id)))
+}

@@ -189,7 +189,7 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	if err := s.view.Misapplied(item); err != nil {
 		return err
 	}
-	if err := s.checkStepCloses(ctx, item); err != nil {
+	if err := s.checkStepCloses(item); err != nil {
 		return err
 	}
 	if c.Format != 0 {

@@ -80,21 +80,15 @@ func (s *sitting) checkSitesKnowTheAdmins(ctx context.Context, otherwise string)
 	return nil
 }
 
-// checkStepCloses refuses a change of admins that would close a quorum while a site is dark, or leave one open that the owner means to close.
-func (s *sitting) checkStepCloses(ctx context.Context, item signer.Item) error {
+// checkStepCloses refuses a change of admins that would leave a quorum open which the owner means to close.
+func (s *sitting) checkStepCloses(item signer.Item) error {
 	c := item.Change()
 	leavesKept := !c.Close && len(s.ledger.Roster().KeptOpen()) > 0 && s.view.RetiresAQuorum(c)
 	if s.force && (len(c.KeepOpen) > 0 || leavesKept) {
 		return withNext(fmt.Errorf("this waits already as %s, which keeps the former quorum open", item.ID),
 			"have its signers reject that and run this again, or approve it and then run 'qmesh admin close --force'")
 	}
-	if s.force || !s.view.ClosesUnasked(c) {
-		return nil
-	}
-	if s.notef("Change %s closes today's admins' authority, as 'qmesh admin close' does.", item.ID); !s.connected() {
-		return nil
-	}
-	return s.checkSitesKnowTheAdmins(ctx, "make the change with --force")
+	return nil
 }
 
 // mostCalled is the most daemons that a command asks one by one whether they know today's admins.
@@ -107,9 +101,6 @@ func (s *sitting) withClosing(ctx context.Context, c roster.Change) (_ roster.Ch
 	if s.force && (len(outgrown) > 0 || s.view.RetiresAQuorum(c)) { // which also ends what was kept open, and shows the approvers that it is meant
 		c.Close = true
 		return c, true, nil
-	}
-	if s.view.ClosesUnasked(c) {
-		return c, false, nil
 	}
 	// No removal waits for a roll call.
 	due := signer.FormerPower(s.ledger) != "" && !c.Close && len(c.Remove) == 0

@@ -5,8 +5,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// The previous release's tool gets past a rejected change by logging it together with its cancellation.
-// This one drafts no such entry. It votes for one, so that admins can upgrade one at a time.
+// Before format 4, earlier releases got past a rejected change by logging it together with its cancellation.
+// This one drafts no such entry. It votes for one that still waits, which a reseat may have to adopt.
 
 // Inert returns the places of the changes in one entry that have no effect: cancellations, and what they cancel.
 func Inert(changes []roster.Change) map[int]bool {

@@ -224,6 +224,6 @@ func (t *Table) waiting(item signer.Item, f *findings) Card {
 	if !t.whose.AtAgent { // which takes one approval for each unlock
 		card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
 	}
-	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.ClosesUnasked(c) || t.session.RivalsASavedEntry(item))
+	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.RivalsASavedEntry(item))
 	return card
 }
