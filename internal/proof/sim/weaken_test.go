@@ -17,9 +17,6 @@ import (
 
 var weaken = flag.Bool("weaken", false, "have TestWeakened build and run each weakened product, which takes minutes")
 
-// onlyInFormat matches the name of a weakening whose rule belongs to one format of the log. The others run in the newest, or in that of -format.
-var onlyInFormat = regexp.MustCompile(`^format-(\d+)-`)
-
 // TestWeakened shows that the simulator can fail. It patches one rule at a time
 // through the compiler's overlay, so the product needs no switch for it. Without
 // -weaken it checks only that the patches still fit the source.
@@ -37,9 +34,6 @@ func TestWeakened(t *testing.T) {
 				return
 			}
 			format := cmp.Or(*format, roster.LatestFormat)
-			if only := onlyInFormat.FindStringSubmatch(file.Name); only != nil {
-				format = must(strconv.ParseUint(only[1], 10, 64))
-			}
 			run := func(args ...string) []byte {
 				args = append([]string{"test", "-vet=off", "-timeout=0", "-overlay", overlay, ".", "-format", strconv.FormatUint(format, 10)}, args...)
 				out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
