@@ -119,11 +119,16 @@ func isSlow(p *peers.Peer) bool { return p.RTT.Timeout() >= time.Second }
 
 // cannotPunch reports whether to leave out one of the early tries by relay, as no UDP has ever been answered from outside
 // and so this device has no address to offer. The first tries are made all the same, and so are the rare late ones.
+// One first try is enough if its relay had to be reached by TCP.
 func (u *Upgrader) cannotPunch(p *peers.Peer, t *tries) bool {
 	if isSlow(p) || len(u.ranking.Avoided(p)) > 0 {
 		return false
 	}
-	early := t.Gap > timing.Early && t.Gap < timing.Upgrade/2
+	first := timing.Early
+	if u.peers.FirstHop(p).Path.Stream != 0 {
+		first = u.timeouts.Of(p)
+	}
+	early := t.Gap > first && t.Gap < timing.Upgrade/2
 	return early && !u.self.WasSeen()
 }
 
