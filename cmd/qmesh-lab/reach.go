@@ -33,6 +33,7 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().BoolVar(&trace, "trace", false, "print the layout, the faults and the late arrivals")
 	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
 	cmd.Flags().StringVar(&o.Fault, "fault", "", "strike only with one `KIND` of fault, once, for 20 s")
+	cmd.Flags().BoolVar(&o.OneWay, "one-way", false, "have the flows get no replies")
 	cmd.Flags().IntVar(&o.Hubs, "hubs", 0, "how many gateways advertise an address (default: drawn by the seed)")
 	cmd.Flags().IntVar(&o.Slowness, "slowness", 0, "how many times slower than a quick machine the hubs are (default: 1, 2 or 4)")
 	cmd.PersistentFlags().DurationVar(&o.Lease, "lease", 0, "the length of a lease (default: 48h, or 2m in a tenth of the seeds)")

@@ -105,7 +105,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.upgrader = improve.NewUpgrader(ev, table, m, n.timeouts, n.ranking, n.dialer, n.prober, n.search, n.address)
 	n.watch = improve.NewWatch(n.upgrader, lookups)
 	n.surveyor = survey.New(ev, table, m, survey.Needs{
-		Timeouts: n.timeouts, Ranking: n.ranking, Lookups: lookups, Prober: n.prober, Search: n.search, Detours: n.spares.Detours, Recovered: n.upgrader.Hasten,
+		Timeouts: n.timeouts, Crowd: n.crowd, Ranking: n.ranking, Lookups: lookups, Prober: n.prober, Search: n.search, Detours: n.spares.Detours, Recovered: n.upgrader.Hasten,
 	})
 	return n
 }

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"time"
+
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route/improve"
 	"qmesh/internal/network/route/peers"
@@ -24,7 +26,7 @@ func (n *Node) receiveProbe(p *peers.Peer, body []byte, r peers.Path) error {
 	if m.Move != nil && r != p.Path {
 		n.surveyor.Scout(p, m.Move.ByLoss, r)
 	}
-	if r.Relayed() && len(pr.Punch) > 0 {
+	if r.Relayed() && len(pr.Punch) > 0 && !n.onlyAnswers(p, r) {
 		n.upgrader.JoinPunch(p, pr)
 	}
 	if pr.Asks() {
@@ -39,6 +41,12 @@ func (n *Node) receiveProbe(p *peers.Peer, body []byte, r peers.Path) error {
 		n.prober.Challenge(p, r, probe.Probe{Opening: true})
 	}
 	return nil
+}
+
+// onlyAnswers reports whether a probe by r is to draw no other. One search sends many by
+// relays, so a crowded device punches and checks its own path once a second for all of them.
+func (n *Node) onlyAnswers(p *peers.Peer, r peers.Path) bool {
+	return r.Relayed() && n.crowd.Far(p) > 0 && n.ev.Within(time.Second, p.ChallengedAt)
 }
 
 // answer replies to a challenge. Anyone can replay one from anywhere, so it changes
@@ -60,11 +68,12 @@ func (n *Node) answer(p *peers.Peer, pr *probe.Probe, r peers.Path, size int) {
 	}
 	switch unproven := r.Direct() && n.peers.Owner(r.Hop) != p; {
 	case pr.Answers(): // or the two ends would never stop
+	case n.onlyAnswers(p, r):
 	case unproven, !n.peers.Reached(p), pr.Opening && r != p.Path:
 		n.prober.Challenge(p, r, reply)
 		return
 	}
-	n.prober.Send(p, r, probe.Message{Probe: reply})
+	n.prober.Send(p, r, probe.Message{Probe: reply, Crowd: probe.Crowd(n.crowd.Far(p))})
 }
 
 // answered takes proof that r worked in both directions when its challenge was made.

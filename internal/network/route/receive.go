@@ -204,7 +204,11 @@ func (n *Node) follow(p *peers.Peer, from peers.Path, pkt *packet.Packet) {
 	if !event.ForTunnel(pkt) {
 		return
 	}
-	if size := n.crowd.Questioned(p); size > 0 {
+	n.tellCrowd(p, n.crowd.Questioned(p))
+}
+
+func (n *Node) tellCrowd(p *peers.Peer, size uint16) {
+	if size > 0 {
 		n.prober.Send(p, p.Path, probe.Message{Crowd: probe.Crowd(size)})
 	}
 }
@@ -218,6 +222,7 @@ func (n *Node) hear(p *peers.Peer, pkt *packet.Packet) {
 		p.UsedAt = n.ev.Now
 		n.watch.Heard(p)
 		n.search.Heard(p, !pkt.Keepalive())
+		n.tellCrowd(p, n.crowd.Untold(p))
 	case pkt == nil, !p.Path.Relayed(): // an answer comes back the way that its question went, while the peer's tunnel may use a dead relay
 		n.search.Heard(p, false)
 	}

@@ -100,6 +100,13 @@ func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
 	}
 }
 
+// Acknowledged says that a tunnel has had a keepalive that is authentic and new, from a peer that sends one in each timing.Ack while data reaches it.
+func (n *Node) Acknowledged(now time.Duration, key wire.Key) {
+	if p := n.At(now).peers.Find(key); p != nil {
+		n.search.Acknowledged(p)
+	}
+}
+
 // Lossy says that a tunnel has lost most of what its peer sent in the last ten seconds or more.
 func (n *Node) Lossy(now time.Duration, key wire.Key) {
 	if p := n.At(now).peers.Find(key); p != nil {

@@ -98,6 +98,8 @@ const (
 	Persist = 8 * time.Second
 	// Lately is how long after its last packet a tunnel's route is checked when this device moves.
 	Lately = 2 * time.Minute
+	// Ack is how often a flow that gets no replies is acknowledged.
+	Ack = 750 * time.Millisecond
 	// TunnelReply is how long WireGuard may take to answer data.
 	TunnelReply = 10 * time.Second
 	// Who is how often one unknown source is asked who it is, and Early how long its packets wait for the answer.

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 )
@@ -50,6 +52,11 @@ func (m *Mux) SendTunnel(to packet.Remote, tos packet.TOS, packets ...[]byte) {
 		}
 		m.writeAll(&entry{Snapshot: route.Snapshot{Hop: route.Hop{Addr: to.Addr}, Limit: largeBuffer}}, nil, packets, tos, &m.counts.tunnel)
 	}
+}
+
+// Acknowledged is route.Node's.
+func (m *Mux) Acknowledged(peer wire.Key) {
+	m.stepIn(int(packet.DataLane), func(now time.Duration) { m.node.Acknowledged(now, peer) })
 }
 
 // Way says how packets reach the other end of a tunnel. It waits for no lock.

@@ -14,6 +14,8 @@ const (
 	ReadsECN Features = 1 << iota
 	// Echoes means that it answers echo requests.
 	Echoes
+	// Acks means that it acknowledges a flow to which it sends no replies.
+	Acks
 )
 
 // A Handshake wraps one of WireGuard's handshake messages. WireGuard mixes the preshared key in only at the

@@ -42,6 +42,7 @@ type Peer struct {
 	nextCheck     moment // when sending asks whether it has lost the session; 0 if it has answered all we sent
 	silentAt      moment // when it will have been too long in answering, or 0
 	keepaliveAt   moment // when we owe it an answer, or 0
+	ackAt         moment // when its data draws a keepalive at once, or 0 if we have sent data since its last
 	alarm         moment // when timer fires, or 0
 	declinedUntil moment // until when it is taken to have lapsed
 	// Shaped belongs to the tunnel's Shaper.
@@ -96,7 +97,7 @@ func (t *Table) features() (f envelope.Features) {
 	if t.cfg.Mux.ReadsECN() {
 		f |= envelope.ReadsECN
 	}
-	return f | envelope.Echoes
+	return f | envelope.Echoes | envelope.Acks
 }
 
 // act changes a peer, unless it has been dropped.

@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 )
 
 const (
@@ -78,6 +79,7 @@ func (p *Peer) adopt(s *Session) {
 // keepalive sends an empty packet, if there is a session.
 func (p *Peer) keepalive(now time.Duration) {
 	p.keepaliveAt.set(0)
+	p.ackAt.set(now + timing.Ack)
 	if s := p.Current(now); s != nil && p.mayShake() {
 		message := [][]byte{make([]byte, wg.HeaderSize, wg.Overhead)}
 		s.Seal(message, p.table.cfg.MTU)

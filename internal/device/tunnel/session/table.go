@@ -44,6 +44,7 @@ type Mux interface {
 	SendTunnel(to packet.Remote, tos packet.TOS, packets ...[]byte)
 	ReadsECN() bool
 	Withheld(peer wire.Key, onlyData bool)
+	Acknowledged(peer wire.Key)
 	Lossy(peer wire.Key)
 	LosesData(peer wire.Key)
 	Turn(peer wire.Key) time.Duration

@@ -184,6 +184,7 @@ func TestAFlowWithNoRepliesChecksACrowdedPeerOnlyInItsTurn(t *testing.T) {
 			w := NewWorld(t, "a", "b")
 			a, b := w.Up("a"), w.Up("b")
 			a.PeersTurn.Store(int64(turn))
+			b.PeersTurn.Store(int64(4 * time.Second)) // so it acknowledges nothing
 			var checks atomic.Int64
 			w.SetLoss(func(_, _ *Node, body []byte) bool {
 				if _, ok := decodeAs[envelope.Check](body); ok {

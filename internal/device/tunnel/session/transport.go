@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 )
 
 // This file is all that a packet meets on its way through a session. Any number of threads may run it at once.
@@ -101,6 +102,7 @@ func (s *Session) Sending(now time.Duration) {
 	p := s.peer
 	p.used.set(now)
 	p.keepaliveAt.set(0)
+	p.ackAt.set(0)
 	p.schedule(&p.silentAt, now+p.answerWithin())
 	if due := p.nextCheck.get(); due == 0 {
 		p.nextCheck.set(now + checkAfter)
@@ -127,10 +129,25 @@ func (s *Session) heard(now time.Duration, data bool) {
 	if now >= s.tallyAt.get() {
 		p.act(s.tallyLoss)
 	}
-	if data {
+	switch {
+	case data && p.owesAck(now):
+		p.act(p.keepalive)
+	case data:
 		p.schedule(&p.keepaliveAt, now+wg.KeepaliveTimeout)
+	case p.Offers(envelope.Acks):
+		p.table.cfg.Mux.Acknowledged(p.key)
 	}
 	if cmp.Or(p.current.Load(), s).needsRenewal(now, lastCall) {
 		p.request(now)
 	}
+}
+
+// owesAck follows a daemon's data, and reports whether that has kept coming with no reply. A keepalive then says that it
+// arrives, and spares this device its sender's questions. A crowd on the LAN asks less often than that.
+func (p *Peer) owesAck(now time.Duration) bool {
+	due := p.ackAt.get()
+	if due == 0 {
+		p.ackAt.set(now + timing.Ack/2)
+	}
+	return due != 0 && now >= due && !p.phone && p.table.cfg.Mux.Turn(p.key) == 0
 }

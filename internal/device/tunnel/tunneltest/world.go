@@ -123,6 +123,8 @@ type Node struct {
 	// DataComplaints counts its complaints of data alone, and OtherComplaints the others.
 	DataComplaints, OtherComplaints    atomic.Int64
 	LossComplaints, MildLossComplaints atomic.Int64
+	// Acks counts the calls of Acknowledged.
+	Acks atomic.Int64
 	// Stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
 	Stall atomic.Int64
 	// LastTOS is the packet.TOS that it last sent data with. Packets come to it with ArrivingTOS.
@@ -352,6 +354,8 @@ func (n *Node) Withheld(_ wire.Key, onlyData bool) {
 		n.OtherComplaints.Add(1)
 	}
 }
+
+func (n *Node) Acknowledged(wire.Key) { n.Acks.Add(1) }
 
 func (n *Node) Lossy(wire.Key) { n.LossComplaints.Add(1) }
 

@@ -13,10 +13,13 @@ import (
 const (
 	// A device is crowded once leastCrowd neighbours have tunnels to it.
 	leastCrowd = 48
+	// So it is once leastFarCrowd peers beyond its LAN have.
+	leastFarCrowd = 128
 	// A crowd asks one question in crowdGap between them, and each gives it crowdPatience for each member to answer.
 	crowdGap, crowdPatience = 100 * time.Millisecond, 10 * time.Millisecond
 	// A crowd is told again after retellCrowd, and forgets after twice that.
 	retellCrowd = 5 * time.Minute
+	mostTold    = 1 << 15
 )
 
 // A Crowd is the neighbours that have tunnels to one device.
@@ -24,13 +27,15 @@ const (
 // Each end of a tunnel asks after the other when it hears nothing. A laptop can afford that every second, but a gateway
 // or a server to which a whole site sends cannot, and its late answers draw more questions. So it tells its
 // neighbours how many they are, and they share one pace. See journal/crowds.md.
+//
+// A path beyond the LAN fails too often for that pace. A server tells such peers too, but they only search for it gently.
 type Crowd struct {
 	ev    *event.Context
 	peers *peers.Table
 
-	// size is that of this device's own, and 0 if they are few.
-	size   int
-	crowds *column.Column[crowding]
+	// size is that of this device's own, and far that of its crowd beyond the LAN. Each is 0 if they are few.
+	size, far int
+	crowds    *column.Column[crowding]
 }
 
 // crowding is what a peer has said of its crowd, and when it was last told of this device's.
@@ -48,17 +53,47 @@ func NewCrowd(ev *event.Context, table *peers.Table) *Crowd {
 
 // Count is a chore.
 func (c *Crowd) Count() {
-	if c.size = 0; c.ev.Site.Size() < leastCrowd {
+	if c.size, c.far = 0, 0; c.peers.Len() < leastCrowd {
 		return
 	}
 	for p := range c.peers.All() {
-		if c.ev.Within(timing.Idle, p.UsedAt) && c.peers.OnLAN(p.Path) {
+		switch {
+		case !c.ev.Within(timing.Idle, p.UsedAt):
+		case c.peers.OnLAN(p.Path):
 			c.size++
+		case !c.ev.Site.Near(p.Key):
+			c.far++
 		}
 	}
-	if c.size < leastCrowd {
+	if min(c.size, c.ev.Site.Size()) < leastCrowd {
 		c.size = 0
 	}
+	if c.far < leastFarCrowd || c.ev.Loopback {
+		c.far = 0
+	}
+}
+
+// Far returns the size of this device's crowd beyond the LAN, if a peer is one of it, and otherwise 0. Each answer to a probe says so.
+func (c *Crowd) Far(p *peers.Peer) uint16 {
+	if c.far == 0 || !c.ev.Within(timing.Idle, p.UsedAt) || c.ev.Site.Near(p.Key) {
+		return 0
+	}
+	return uint16(min(c.far, mostTold))
+}
+
+// Untold follows a tunnel's packet. It returns Far once for each peer, since one whose flow is acknowledged seldom probes.
+func (c *Crowd) Untold(p *peers.Peer) uint16 {
+	size := c.Far(p)
+	if size == 0 || c.crowds.Read(p.Slot).toldAt != 0 {
+		return 0
+	}
+	c.crowds.Edit(p.Slot).toldAt = c.ev.Now
+	return size
+}
+
+// Besets reports whether a peer beyond the LAN has said that it is crowded.
+func (c *Crowd) Besets(p *peers.Peer) bool {
+	return c.ev.Within(2*retellCrowd, c.crowds.Read(p.Slot).saidAt) && !c.ev.Site.Near(p.Key)
 }
 
 // Questioned follows a peer's question about a tunnel, and returns the size of crowd to tell it of, or 0.
@@ -72,14 +107,15 @@ func (c *Crowd) Questioned(p *peers.Peer) uint16 {
 		return 0
 	}
 	state.toldAt = now
-	return uint16(min(c.size, 1<<15))
+	return uint16(min(c.size, mostTold))
 }
 
 // Take notes the size of a peer's crowd.
 func (c *Crowd) Take(p *peers.Peer, size uint16) {
 	state := c.crowds.Edit(p.Slot)
-	state.size, state.saidAt = int(size), c.ev.Now
-	c.peers.Touch(p)
+	if state.size, state.saidAt = int(size), c.ev.Now; c.ev.Site.Near(p.Key) {
+		c.peers.Touch(p)
+	}
 }
 
 // At returns the size of the crowd at either end of the tunnel to a peer. A path beyond the LAN fails too often to be left unchecked.

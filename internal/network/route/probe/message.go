@@ -38,10 +38,10 @@ func (pr *Probe) Answers() bool { return pr.Answer != Challenge{} }
 // A Move says that a survey has moved its sender to the path by which it comes. ByLoss is set if that survey measured loss.
 type Move struct{ ByLoss bool }
 
-// A Crowd is how many neighbours have tunnels to its sender, if they are many.
+// A Crowd is how many have tunnels to its sender, if they are many: on its LAN if the receiver is there, and otherwise beyond it.
 type Crowd uint16
 
-// A Message is what comes on packet.Probes. It is a Move if that is set, a Crowd if that is not 0, and otherwise a Probe.
+// A Message is what comes on packet.Probes. It is a Move if that is set, and otherwise a Probe, a Crowd or both.
 type Message struct {
 	Probe
 	Move  *Move `cbor:"-"`

@@ -23,7 +23,7 @@ const (
 	sweepBurst = 24
 )
 
-// An Explorer probes peers by relays. Such a probe asks the peer to punch.
+// An Explorer probes peers by relays. Such a probe may ask the peer to punch.
 type Explorer struct {
 	ev      *event.Context
 	ways    *ways.Map
@@ -51,7 +51,7 @@ func NewExplorer(ev *event.Context, table *peers.Table, m *ways.Map, ranking *ra
 	}
 }
 
-func (e *Explorer) tryNextWay(p *peers.Peer) {
+func (e *Explorer) tryNextWay(p *peers.Peer, punch bool) {
 	all, _ := e.ways.To(p.Key)
 	if len(all) == 0 || e.ev.Loopback {
 		return
@@ -67,7 +67,7 @@ func (e *Explorer) tryNextWay(p *peers.Peer) {
 		way = ways.Way{exits[t.count/len(all)%len(exits)]}
 	}
 	t.count++
-	e.probeVia(p, way)
+	e.probeVia(p, way, punch)
 }
 
 // sweep probes a peer by several ways at once, and this device's own paths to their hubs.
@@ -80,7 +80,7 @@ func (e *Explorer) sweep(p *peers.Peer, s *search) (swept bool) {
 		way := detours[s.swept%len(detours)]
 		s.swept++
 		e.prober.OpenPath(way[0], s.began)
-		e.probeVia(p, way)
+		e.probeVia(p, way, true)
 	}
 	for _, exit := range e.ways.Exits() {
 		e.prober.OpenPath(exit, s.began)
@@ -88,13 +88,17 @@ func (e *Explorer) sweep(p *peers.Peer, s *search) (swept bool) {
 	return len(detours) > 0
 }
 
-func (e *Explorer) probeVia(p *peers.Peer, way ways.Way) {
+func (e *Explorer) probeVia(p *peers.Peer, way ways.Way, punch bool) {
 	p.Turn++
 	by := []ways.Way{way}
 	if neighbour, ok := e.ways.NewWay(); ok && e.ev.Site.Near(neighbour) { // only as a copy, since anyone on the LAN can claim one
 		by = append(by, append(ways.Way{neighbour}, way...))
 	}
-	e.prober.SendVia(p, probe.Probe{Ask: e.prober.Fresh(p, event.Hop{}), Opening: true, Punch: e.whereabouts(), Avoid: e.ranking.Avoided(p)}, by...)
+	pr := probe.Probe{Ask: e.prober.Fresh(p, event.Hop{}), Opening: true, Avoid: e.ranking.Avoided(p)}
+	if punch {
+		pr.Punch = e.whereabouts()
+	}
+	e.prober.SendVia(p, pr, by...)
 }
 
 // shorten names the hub that a way starts from, and opens a path of this device's own to it. A tunnel

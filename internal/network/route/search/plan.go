@@ -9,6 +9,9 @@ import (
 // freeRounds cost nothing. Those after them share a budget, and by lostRounds the peer counts as lost.
 const freeRounds, lostRounds = 3, 6
 
+// slowestGentle is the longest that a gentle search waits for a peer that is not yet lost.
+const slowestGentle = 2 * time.Second
+
 // A situation is all that one round of a search depends on.
 type situation struct {
 	// rounds counts those so far, which have taken age.
@@ -18,6 +21,10 @@ type situation struct {
 	timeout, patience, turn time.Duration
 	// likely is set if it has a path that works, and has lately been heard.
 	flows, near, likely, hasPath, located bool
+	// suspect is set if that path has failed a check already, and calling if the peer has just sent a message straight here.
+	suspect, calling bool
+	// gentle is set if the peer may only be late. Every way then leads to the same queue.
+	gentle bool
 }
 
 // A plan says what a round does, besides probing the path in use.
@@ -38,6 +45,8 @@ type reach uint8
 const (
 	noOthers reach = iota
 	itsLANAddress
+	itsWayBack
+	oneRelay
 	everyWay
 )
 
@@ -52,8 +61,15 @@ func planRound(s situation) plan {
 		p.wait, p.budgeted = max(p.wait, s.turn), true
 	}
 	p.forgetsNeighbour = p.losesPeer && s.turn == 0 // a whole site that forgot its gateway would all call for it
-	switch {
-	case first && s.likely:
+	if s.gentle {
+		p.wait = max(p.wait, min(s.timeout<<min(s.rounds, freeRounds), max(s.timeout, slowestGentle)))
+	}
+	switch slow := s.timeout >= time.Second; {
+	case first && s.likely && !s.suspect, first && s.gentle && !slow:
+	case s.gentle && s.rounds < freeRounds:
+		p.reach, p.lookUp = oneRelay, !s.located || s.rounds > 1
+	case first && s.calling && !s.hasPath:
+		p.reach = itsWayBack
 	case first && s.near:
 		p.reach = itsLANAddress
 	default:

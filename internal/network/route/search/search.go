@@ -56,6 +56,7 @@ type tunnel struct {
 	unanswered int
 	// oneWay is set when a check finds that the path works though nothing came back on it.
 	oneWay bool
+	acks   acks
 }
 
 // A search looks for a path to one peer, in rounds. The first waits for a timeout if there is a path to doubt.
@@ -63,7 +64,16 @@ type search struct {
 	began, next time.Duration
 	// swept counts the ways that its sweeps have tried, and copied the bytes sent by spares.
 	rounds, swept, copied int
+	cause                 cause
 }
+
+// A cause is what more is known of a search than that packets have gone unanswered.
+type cause uint8
+
+const (
+	// missedAck tells as much as a first round would.
+	missedAck cause = iota + 1
+)
 
 // New returns a Searcher with none under way.
 func New(ev *event.Context, table *peers.Table, m *ways.Map, needs Needs) *Searcher {
@@ -141,7 +151,13 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 		timeout: r.needs.Timeouts.Of(p), patience: r.needs.Timeouts.Patience(p), turn: r.needs.Crowd.Turn(p),
 		flows: r.peers.Flows(p), near: r.ev.Site.Near(p.Key), likely: p.Works() && r.ev.Within(timing.Idle, p.Heard),
 		hasPath: !p.Path.None(), located: r.ev.Dir.Located(p.Key),
+		suspect: s.cause != 0, gentle: r.isGentle(p), calling: p.CameStraight(r.ev.Now) && r.ev.Within(timing.MinTimeout, p.BackAt),
 	}
+}
+
+// isGentle reports whether a peer is more likely late than out of reach. It has said that it is crowded, and nothing tells against its path.
+func (r *Searcher) isGentle(p *peers.Peer) bool {
+	return r.needs.Crowd.Besets(p) && !p.Path.None() && !r.needs.Ranking.Shuns(p)
 }
 
 func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
@@ -159,6 +175,10 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 	switch plan.reach {
 	case itsLANAddress:
 		prober.PingOthers(p, r.ways.Candidates(p.Key, false)[:1])
+	case itsWayBack:
+		prober.PingOthers(p, []peers.Path{p.Back})
+	case oneRelay:
+		r.needs.Explorer.tryNextWay(p, false)
 	case everyWay:
 		if r.Explore(p); r.needs.Ranking.Shuns(p) || len(r.needs.Ranking.Beaten(p)) > 0 {
 			prober.PingOthers(p, p.ProvenByUDP())
@@ -179,8 +199,8 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 func (r *Searcher) Explore(p *peers.Peer) {
 	r.needs.Prober.PingAddresses(p, false)
 	urgent := r.Searching(p) && r.roundsMade(p) <= lastSweep && r.peers.Flows(p)
-	if !urgent || !r.needs.Explorer.sweep(p, r.search(p)) {
-		r.needs.Explorer.tryNextWay(p)
+	if !urgent || r.isGentle(p) || !r.needs.Explorer.sweep(p, r.search(p)) {
+		r.needs.Explorer.tryNextWay(p, true)
 	}
 }
 
@@ -200,10 +220,11 @@ func (r *Searcher) Learned(p *peers.Peer) {
 
 // Found ends any search for a peer, now that its path has answered. same is set if that is the path that it had.
 func (r *Searcher) Found(p *peers.Peer, same bool) {
-	retried := r.Unreached(p)
+	wasLate := same && r.isGentle(p)
+	retried := r.Unreached(p) && !wasLate
 	if t := r.tunnels.Find(p.Slot); t != nil {
 		checked := same && r.roundsMade(p) == 1
-		*t = tunnel{oneWay: t.oneWay || checked}
+		*t = tunnel{oneWay: t.oneWay || checked, acks: r.acksAfterSearch(p, t)}
 	}
 	p.Lost = false
 	r.needs.Lookups.Restart(p)

@@ -17,7 +17,13 @@ func (r *Searcher) Send(p *peers.Peer, pkt packet.Packet) {
 		p.SendsData(ev.Now)
 	}
 	r.LeaveBarred(p)
-	if data && !r.trusts(p, t) {
+	switch {
+	case !data:
+	case r.expectsAcks(p, t):
+		if r.missesAck(p, t) && !r.Busy(p) {
+			r.restart(p, 0).cause = missedAck
+		}
+	case !r.trusts(p, t):
 		t.unanswered++
 	}
 	stale, message := data && ev.Now-p.Heard > timing.Idle, pkt.Type == packet.Message
@@ -66,7 +72,13 @@ func (r *Searcher) checkIfDue(p *peers.Peer, t *tunnel, stale bool) {
 
 // needsSpare reports whether a peer's path is gone or in doubt. The first round of a one-way flow is only routine.
 func (r *Searcher) needsSpare(p *peers.Peer, t *tunnel) bool {
-	return p.Path.None() || r.Unreached(p) || r.Searching(p) && !t.oneWay
+	switch {
+	case p.Path.None(), r.Unreached(p):
+		return true
+	case r.isGentle(p):
+		return false
+	}
+	return t.search.cause != 0 || r.Searching(p) && !t.oneWay
 }
 
 // Heard follows a packet that shows that a peer's path works. It calls off a search that has yet to begin.
@@ -76,7 +88,10 @@ func (r *Searcher) Heard(p *peers.Peer, tunnelData bool) {
 		return
 	}
 	t.unanswered, t.oneWay = 0, t.oneWay && !tunnelData
-	if t.search != nil && t.search.rounds == 0 && p.Works() {
+	if tunnelData {
+		t.acks = acks{}
+	}
+	if s := t.search; s != nil && s.rounds == 0 && s.cause == 0 && p.Works() {
 		t.search = nil
 		r.needs.Held.Drop(p)
 	}

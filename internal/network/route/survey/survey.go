@@ -39,6 +39,7 @@ const (
 // Needs is what a Surveyor needs of the other parts.
 type Needs struct {
 	Timeouts *liveness.Timeouts
+	Crowd    *liveness.Crowd
 	Ranking  *rank.Ranking
 	Lookups  *send.Lookups
 	Prober   *probe.Prober
@@ -73,6 +74,8 @@ type tunnel struct {
 	surveys timing.Backoff
 	// byLoss is set if it took a thorough survey to beat its other paths.
 	byLoss bool
+	// retimed is set if its path was timed again, in place of scouting.
+	retimed bool
 }
 
 // New returns a Surveyor that has timed nothing.
@@ -102,18 +105,22 @@ func (s *Surveyor) Busy(p *peers.Peer) bool { return s.tunnels.Read(p.Slot).race
 func (s *Surveyor) ScoutIfDue(p *peers.Peer) {
 	t, age := s.tunnels.Edit(p.Slot), s.ev.Now-p.Since
 	gap := min(max(age/2, scoutAfter), slowestSurvey)
-	if t.best = min(cmp.Or(t.best, p.Took), p.Took); p.Took > 2*(t.best+slack) {
+	t.best = min(cmp.Or(t.best, p.Took), p.Took)
+	slowed := p.Took > 2*(t.best+slack)
+	if slowed {
 		gap = min(max(age/4, scoutSoon), timing.Upgrade)
 	}
 	gap += gap * time.Duration(s.ev.Key[0]^p.Key[1]) / 512 // or tunnels that began together would scout together
-	switch {
-	case t.returns >= flapping:
+	// A crowded peer that has slowed is more likely late by every path. So its own is timed again first.
+	switch late := slowed && s.needs.Crowd.Besets(p) && !t.retimed; {
+	case t.returns >= flapping && !late:
 		s.Scout(p, true)
 	case s.ev.Within(gap, max(p.Since, t.scoutedAt)):
-	case p.Took > 2*slack:
+	case p.Took > 2*slack && !late:
+		t.retimed = false
 		s.Scout(p, false)
 	default: // no path could be clearly faster, unless this one has slowed since it was last timed
-		t.scoutedAt = s.ev.Now
+		t.scoutedAt, t.retimed = s.ev.Now, late
 		s.needs.Prober.PingPath(p)
 	}
 }

@@ -17,7 +17,7 @@ func (w *world) sendOneWay(from, to *Seat) {
 	var send func(from, to *Seat, size int, every time.Duration)
 	send = func(from, to *Seat, size int, every time.Duration) {
 		d := from.device.(*stack)
-		d.routes.SendPacket(d.now(), to.Key, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response][:size]})
+		d.sendTunnel(to.Key, tunnelPackets[response][:size])
 		d.overlay.Carrying(d.now())
 		d.settle()
 		w.net.After(every, func() { send(from, to, size, every) })

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/proof/sim/simnet"
 )
@@ -80,6 +81,8 @@ type Options struct {
 	Lease          time.Duration
 	// Fault, if set, is the one kind that strikes, once, for 20 s.
 	Fault string
+	// OneWay has the flows get no replies. A silence is then the time between two arrivals.
+	OneWay bool
 	// Trace gets the layout, the faults, and who learnt each order when.
 	Trace io.Writer
 	// Watch is a pattern for the names of devices whose packets go in the trace too.
@@ -118,6 +121,7 @@ type world struct {
 	layout
 	oracle
 	troubles
+	seatsByKey map[wire.Key]*Seat
 	load
 }
 

@@ -49,7 +49,8 @@ type stack struct {
 	core
 	weakness
 	// claimed holds the digest that each peer last gave a liar.
-	claimed map[wire.Key]overlay.Digest
+	claimed  map[wire.Key]overlay.Digest
+	sessions map[wire.Key]session
 }
 
 // A weakness takes a rule away, so that a test can show what it is for.
@@ -61,7 +62,7 @@ type weakness struct {
 }
 
 func (w weakness) start(s *Seat) Device {
-	d := &stack{Seat: s, weakness: w, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
+	d := &stack{Seat: s, weakness: w, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}, sessions: map[wire.Key]session{}}
 	d.syncAt, d.consultAt = simnet.Never, simnet.Never
 	s.Host.Start(d)
 	s.Host.Unacked = timing.Unacked
@@ -226,7 +227,10 @@ func (d *stack) serveRoutes(e route.Effects) bool {
 	for _, p := range e.Delivered {
 		d.deliver(p)
 	}
-	return len(e.Delivered) > 0
+	for _, r := range e.Resends {
+		d.resend(r)
+	}
+	return len(e.Delivered)+len(e.Resends) > 0
 }
 
 func (d *stack) deliver(p packet.Packet) {
@@ -234,14 +238,7 @@ func (d *stack) deliver(p packet.Packet) {
 	case p.Type == packet.Link:
 		d.receiveOnLink(p.From, decodeFrame(p.Body))
 	case p.Type == packet.Tunnel:
-		d.Carried()
-		d.overlay.Carrying(d.now())
-		d.consultAt = min(d.consultAt, d.now()+time.Second)
-		if p.Body[1] == request {
-			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
-		} else {
-			d.Answered()
-		}
+		d.receiveTunnel(p)
 	case p.Channel == packet.Replica:
 		d.hear(p.From, p.Body)
 	case p.Channel == packet.Urgent:
@@ -258,14 +255,4 @@ func (d *stack) deliver(p packet.Packet) {
 		}
 		d.overlay.Receive(d.now(), p.From, m)
 	}
-}
-
-// A tunnel packet is answered with one other.
-const request, response = 0, 1
-
-var tunnelPackets = [...][]byte{request: append([]byte{4, request}, make([]byte, 126)...), response: append([]byte{4, response}, make([]byte, 126)...)}
-
-func (d *stack) Carry(to *Seat) {
-	d.routes.SendPacket(d.now(), to.Key, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[request]})
-	d.settle()
 }
