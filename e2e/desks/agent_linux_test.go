@@ -35,7 +35,7 @@ func (d deskPort) giveHostKey(h *netnstest.Host) {
 }
 
 func TestAnInstalledAgentServesTheHelpdeskAndItsAdminGetsOnlyADigest(t *testing.T) {
-	netnstest.Need(t, "ntfy", "setpriv", "curl", "systemd-creds", "systemd-analyze")
+	netnstest.Need(t, "ntfy", "setpriv", "curl", "ps", "systemd-creds", "systemd-analyze")
 	t.Parallel()
 	h, program := netnstest.NewHost(t, "home"), netnstest.Build(t, "qmesh/cmd/qmesh")
 	here := deskPort{loopback: loopback{t, h.Dir}}
@@ -62,6 +62,7 @@ func TestAnInstalledAgentServesTheHelpdeskAndItsAdminGetsOnlyADigest(t *testing.
 	run(`echo open-sesame | qmesh delegate add helpdesk.key.pub --tag phone --network clinic-a --uses 9 --expires 1d --key home/admin1.key --yes
 		! echo guess | qmesh agent --install --delegates --key home/admin1.key --yes && [ ! -e /run/calls ] || exit
 		echo open-sesame | qmesh agent --install --delegates --key home/admin1.key --yes
+		sed -i 's/ QMESH_TAPS=false//' /etc/systemd/system/qmesh-agent.service.d/key.conf; systemctl restart qmesh-agent # as an earlier release left it
 		cp /run/unit /run/qmesh-agent.service; systemd-analyze verify --man=no /run/qmesh-agent.service`)
 	rig.WantText(t, run("cat /run/calls"), "enable qmesh-agent", "encrypt --tpm2-pcrs= ") // there is no TPM here to bind it
 	if strings.Contains(run("cat /run/unit"), "open-sesame") {

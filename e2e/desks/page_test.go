@@ -21,7 +21,7 @@ const haveRead = "I have read this"
 const atDesk, atOffice = "clinic2-1", "clinic1-1"
 
 // openPage makes a phone the fourth admin, so that a change needs three.
-func openPage(t *testing.T, org string) (labDesks, *phone) {
+func openPage(t testing.TB, org string) (labDesks, *phone) {
 	d := startDesks(t, org)
 	p := d.pair("admin4", atDesk, d.site("approve.admin4.test"), "")
 	d.enrol(p, "admin4")

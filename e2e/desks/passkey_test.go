@@ -1,6 +1,8 @@
 package desks
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,16 +18,20 @@ import (
 
 const agentOrg = `{seed: 61, admins: 3, sites: [{name: clinic, count: 3, devices: 3}]}`
 
+// often is how often the agents of a test look.
+const often = 200 * time.Millisecond
+
 // An agentsDesk is admin4's machine, where an agent holds the key.
 type agentsDesk struct {
 	labDesks
 	site      site
 	key       string
+	every     time.Duration
 	stopAgent func() lab.Result
 }
 
-func (d labDesks) startAgentsDesk(s site) *agentsDesk {
-	a := &agentsDesk{labDesks: d, site: s, key: filepath.Join(d.t.TempDir(), "admin4.key")}
+func (d labDesks) startAgentsDesk(s site, every time.Duration) *agentsDesk {
+	a := &agentsDesk{labDesks: d, site: s, every: every, key: filepath.Join(d.t.TempDir(), "admin4.key")}
 	d.Run(atDesk, "keygen", a.key, "--name", "admin4", "--no-passphrase")
 	a.startAgent()
 	d.Serve(atDesk, append([]string{"desk", "admin4", "--agent"}, s.flags...)...)
@@ -33,7 +39,7 @@ func (d labDesks) startAgentsDesk(s site) *agentsDesk {
 }
 
 func (a *agentsDesk) startAgent() {
-	a.stopAgent = a.Background("", atDesk, "agent", "--desk", "--delegates", "--yes", "--every", "200ms", "--key", a.key)
+	a.stopAgent = a.Background("", atDesk, "agent", "--desk", "--delegates", "--yes", "--every", a.every.String(), "--key", a.key)
 }
 
 // pairPasskey prints a link at the agent's machine, and uses it on a phone.
@@ -56,9 +62,11 @@ func (p *phone) readRequest() {
 	p.request = browser.Read(p.Tab, chromedp.Evaluate[string](`document.querySelector(".request").textContent`))
 }
 
-func openAgentsPage(t *testing.T) (*agentsDesk, *phone) {
-	d := startDesks(t, agentOrg)
-	a := d.startAgentsDesk(d.site("approve.admin4.test"))
+func openAgentsPage(t *testing.T) (*agentsDesk, *phone) { return openAgentsPageIn(t, agentOrg, often) }
+
+func openAgentsPageIn(t testing.TB, org string, every time.Duration) (*agentsDesk, *phone) {
+	d := startDesks(t, org)
+	a := d.startAgentsDesk(d.site("approve.admin4.test"), every)
 	p := a.pairPasskey(a.newPhone())
 	p.readRequest()
 	d.enrol(p, "admin4") // a change now needs three
@@ -119,10 +127,37 @@ func TestAPasskeyAuthorisesWhatItsAgentSigns(t *testing.T) {
 	}
 }
 
+func TestARestoredAgentObeysOnlyANewLink(t *testing.T) {
+	d, p := openAgentsPage(t)
+	dir, backup := filepath.Dir(d.key), t.TempDir()
+	d.stopAgent()
+	d.must(os.CopyFS(backup, os.DirFS(dir)))
+	p.See("may be out of date")
+	d.startAgent()
+	id := d.Sign("admin1", atOffice, "edit", "clinic3-1", "--tag", "imaging")
+	p.divert(isTap, `(window.proof ??= JSON.parse(init.body), real(path, init))`)
+	p.Click("Approve")
+	p.Click("Take my approval back")
+	p.See("You rejected it.")
+
+	d.stopAgent()
+	d.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
+	d.startAgent()
+	p.See("You need a new link", "Your agent was restored")
+	rig.WantText(t, p.resend(`proof`), "423 ")
+	d.pairPasskey(p).See("Change clinic3-1")
+	d.counts(id, false)
+
+	d.Run(atDesk, "recover", "--key", d.key, "--yes")
+	p.Click("Propose it")
+	p.Miss("Finish the recovery")
+	d.Wait("the proposal spreads", 10*time.Second, func() bool { return strings.Contains(d.Run(atOffice, "pending"), "group secret") })
+}
+
 func TestOneAgentServesAPhoneAndTheHelpdesk(t *testing.T) {
 	d, lost := openAgentsPage(t)
 	for i, admin := range rig.AdminRange(1, 2) {
-		d.Background(admin, []string{"clinic1-2", "clinic3-1"}[i], "agent", "--delegates", "--every", "200ms")
+		d.Background(admin, []string{"clinic1-2", "clinic3-1"}[i], "agent", "--delegates", "--every", often.String())
 	}
 	helpdesk := filepath.Join(t.TempDir(), "helpdesk")
 	d.Run(atOffice, "keygen", helpdesk, "--name", "helpdesk", "--no-passphrase")
@@ -169,7 +204,7 @@ func TestOneAgentServesAPhoneAndTheHelpdesk(t *testing.T) {
 func TestAnAdminMovesFromTheBrowsersKeyToAnAgents(t *testing.T) {
 	d, p := openPage(t, agentOrg)
 	p.stop()
-	a := d.startAgentsDesk(p.site)
+	a := d.startAgentsDesk(p.site, often)
 	a.pairPasskey(p).readRequest()
 	p.See("Move to your agent's key")
 	p.Shoot("agent-move")

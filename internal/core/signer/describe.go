@@ -338,7 +338,7 @@ func (d *describer) authority(c *roster.Change) {
 		d.say("close the former admins' authority: only the admins of entry %d and later can then remove a device, also at a site that is cut off", c.Base)
 	}
 	for _, desk := range c.Desks {
-		d.say("keep key %s in a browser, with its page served by %s under %s", desk.Admin.Short(), d.device(desk.Device), cmp.Or(desk.Domain, "localhost"))
+		d.say("let key %s approve from a phone, on a page served by %s under %s", desk.Admin.Short(), d.device(desk.Device), cmp.Or(desk.Domain, "localhost"))
 	}
 	d.threshold(c.Quorum, "need %d admins for a change", "need a majority of the admins for a change")
 	d.threshold(c.M, "need %d vouchers for a lease", "need the default number of vouchers for a lease")

@@ -32,7 +32,8 @@ phone's passkey has authorised it. See "qmesh agent pair" and "qmesh desk".`,
 			if g.every <= 0 {
 				return usagef("--every must be more than 0")
 			}
-			if g.sitting, err = a.sit(ctx, svc, keyFile); err != nil {
+			g.sitting = &sitting{app: a, svc: svc, keyFile: keyFile, isAgent: desk}
+			if err := g.open(ctx); err != nil {
 				return err
 			}
 			if desk { // whose page asks the admins to enrol a new key

@@ -10,8 +10,9 @@ import (
 
 // introduce lets an admin sign at their own device before it is admitted. Members tell
 // such a device nothing, and take no signatures from it, until an admin vouches for it.
+// An agent that serves a desk never does, since the desk's user could pose as the daemon and name any key.
 func (s *sitting) introduce(ctx context.Context) error {
-	if !s.connected() {
+	if !s.connected() || s.isAgent {
 		return nil
 	}
 	w, err := s.svc.Introduce(ctx, nil)

@@ -152,19 +152,23 @@ func (a *app) proposingAt(cmd *cobra.Command, build func(s *sitting, r *roster.R
 }
 
 func (a *app) sit(ctx context.Context, svc api.Service, keyFile string) (*sitting, error) {
-	key, err := a.openKey(ctx, keyFile)
-	if err != nil {
-		return nil, err
+	s := &sitting{app: a, svc: svc, keyFile: keyFile}
+	return s, s.open(ctx)
+}
+
+// open reads the key, its record and the device's ledger.
+func (s *sitting) open(ctx context.Context) (err error) {
+	if s.key, err = s.openKey(ctx, s.keyFile); err != nil {
+		return err
 	}
-	s := &sitting{app: a, svc: svc, keyFile: keyFile, key: key}
 	err = s.refresh(ctx)
 	if behind := errors.Is(err, replica.ErrNoLog) || err == nil && s.view.Behind(); behind && s.returnCheckpoint(ctx) {
 		err = s.refresh(ctx)
 	}
 	if err != nil {
-		return s, err
+		return err
 	}
-	return s, s.awaitGrant(ctx)
+	return s.awaitGrant(ctx)
 }
 
 func (s *sitting) refresh(ctx context.Context) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -70,7 +69,7 @@ func (t tapper) Tap(ctx context.Context, tap wallet.Tap) (outcome passkey.Outcom
 	result, _, err := t.sign(ctx, decision{say: say}, signer.Options{})
 	switch recorded := t.view != before; {
 	case errors.Is(err, adminkey.ErrUnrecorded):
-		return outcome, fmt.Errorf("%w: %w. Tell your IT lead", passkey.ErrPartial, err)
+		return outcome, passkey.Unsure("%v. Tell your IT lead", err)
 	case !recorded:
 		return outcome, err
 	case err != nil:
@@ -80,7 +79,7 @@ func (t tapper) Tap(ctx context.Context, tap wallet.Tap) (outcome passkey.Outcom
 	}
 	t.printf("%s the passkey said: %s", time.Now().Format(time.RFC3339), tap)
 	if err := t.dismiss(ctx, dismiss); err != nil {
-		return outcome, fmt.Errorf("%w, since its report is not closed: %w", passkey.ErrPartial, desk.InPlainWords(err))
+		return outcome, passkey.Unsure("your answer is kept, but its report is not closed: %v", desk.InPlainWords(err))
 	}
 	return outcome, nil
 }

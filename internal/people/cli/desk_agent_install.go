@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,7 +40,7 @@ func (a *app) installDesksAgent(ctx context.Context, site *desk.Site, admin stri
 		return nil, err
 	}
 	public, err := adminkey.ReadPublic(keyFile + ".pub")
-	if err = cmp.Or(err, a.checkApart(keyFile)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	file, link := passkey.File{KeyFile: keyFile, Admin: public.Key}, ""

@@ -98,7 +98,7 @@ func forward[In, Out any](to func(context.Context, In) (Out, error)) call {
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, passkey.MaxCall)).Decode(&in); err != nil {
 			return err
 		}
-		out, err := to(context.WithoutCancel(r.Context()), in)
+		out, err := to(r.Context(), in)
 		return answer(w, out, err)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
 )
@@ -61,12 +63,16 @@ func dial(ctx context.Context, dir string) (conn net.Conn, err error) {
 }
 
 // A Client is a desk's way to the agent whose socket is in a directory. It connects for each call, so it outlives a restart.
-type Client struct{ transport http.RoundTripper }
+type Client struct {
+	transport http.RoundTripper
+	// Anyone can try to sign in. Those proofs take turns, since a limit that refused some would let a flood shut the admin out.
+	signingIn *semaphore.Weighted
+}
 
 // NewClient needs no agent to be running yet.
 func NewClient(dir string) *Client {
 	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, dir) }
-	return &Client{&http.Transport{DialContext: connect, DisableKeepAlives: true}}
+	return &Client{&http.Transport{DialContext: connect, DisableKeepAlives: true}, semaphore.NewWeighted(1)}
 }
 
 // A refusal is an agent's error, in its own words.
@@ -110,6 +116,10 @@ func (c *Client) Challenge(ctx context.Context, a Act) (Challenge, error) {
 
 // Admit is Guard.Admit.
 func (c *Client) Admit(ctx context.Context, p Proof) (struct{}, error) {
+	if err := c.signingIn.Acquire(ctx, 1); err != nil {
+		return struct{}{}, err
+	}
+	defer c.signingIn.Release(1)
 	return call[struct{}](ctx, c, "admit", p, callPatience, ErrAway)
 }
 
@@ -120,5 +130,5 @@ func (c *Client) Seat(ctx context.Context, token string) (Seat, error) {
 
 // Tap is Signer.Tap, for a tap that the proof authorises.
 func (c *Client) Tap(ctx context.Context, p Proof) (Outcome, error) {
-	return call[Outcome](ctx, c, "tap", p, tapPatience, fmt.Errorf("%w, or not at all, since your agent stopped before it had answered. The card shows what counts", ErrPartial))
+	return call[Outcome](ctx, c, "tap", p, tapPatience, Unsure("your agent stopped before it had answered. Once it is back, the card shows whether your answer counts"))
 }

@@ -18,7 +18,7 @@ import (
 var (
 	ErrUnpaired = errors.New("this browser is not paired with your agent")
 	ErrRestored = errors.New("your agent was restored from a backup, so it obeys no passkey until you open a new link. Ask your IT lead for that")
-	ErrSpent    = errors.New("that unlock was used already, or took too long, so tap again")
+	ErrSpent    = errors.New("that unlock was used already, or took too long. If the card still asks, tap again")
 	ErrForged   = errors.New("your agent refuses that, because your passkey did not sign it")
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -20,17 +21,16 @@ import (
 // Limits on what a desk sends.
 const (
 	// MaxCall is in bytes.
-	MaxCall        = 64 << 10
-	maxConnections = 32
-	// Anyone can try to sign in, so those proofs are counted apart from taps.
-	proofsPerSecond, proofsAtOnce = 5, 20
+	MaxCall                   = 64 << 10
+	maxConnections            = 32
+	tapsPerSecond, tapsAtOnce = 5, 20
 )
 
 // A Signer is the agent's use of its key.
 type Signer interface {
 	// Record returns what wallet.LendRecord does.
 	Record() ([]byte, error)
-	// Tap carries out what the admin has authorised. Unless it fails with ErrPartial, an error means that nothing was signed.
+	// Tap carries out what the admin has authorised. Unless it comes from Unsure, an error means that nothing was signed.
 	Tap(ctx context.Context, tap wallet.Tap) (Outcome, error)
 }
 
@@ -47,15 +47,19 @@ type Outcome struct {
 }
 
 var (
-	// ErrPartial marks a failure after which some of a tap may count.
-	ErrPartial = errors.New("your answer may count only in part")
-	errBusy    = errors.New("your agent is being asked too often, so try again in a moment")
+	errUnsure = errors.New("some of the tap may count")
+	errBusy   = errors.New("your agent is being asked too often, so try again in a moment")
 )
+
+// Unsure returns a failure after which some of a tap may count. Its words must say what does.
+func Unsure(format string, args ...any) error {
+	return refusal{statuses[errUnsure], fmt.Sprintf(format, args...)}
+}
 
 // statuses holds the errors that a desk or a page tells apart.
 var statuses = map[error]int{
 	ErrUnpaired: http.StatusUnauthorized, ErrRestored: http.StatusLocked, ErrSpent: http.StatusGone, ErrForged: http.StatusNotAcceptable,
-	errBusy: http.StatusTooManyRequests, ErrAway: http.StatusServiceUnavailable, ErrPartial: http.StatusBadGateway,
+	errBusy: http.StatusTooManyRequests, ErrAway: http.StatusServiceUnavailable, errUnsure: http.StatusBadGateway,
 }
 
 // Status returns the HTTP status for an error.
@@ -80,7 +84,7 @@ func Serve(l net.Listener, g *Guard, s Signer) io.Closer {
 		record, err := s.Record()
 		return Seat{g.file.Admin, record}, err
 	}))
-	mux.Handle("POST /admit", limited(answer(func(_ context.Context, p Proof) (struct{}, error) { return struct{}{}, g.Admit(p) })))
+	mux.Handle("POST /admit", answer(func(_ context.Context, p Proof) (struct{}, error) { return struct{}{}, g.Admit(p) }))
 	mux.Handle("POST /tap", limited(answer(func(ctx context.Context, p Proof) (Outcome, error) {
 		signing.Lock()
 		defer signing.Unlock()
@@ -111,7 +115,7 @@ func answer[In, Out any](call func(context.Context, In) (Out, error)) http.Handl
 }
 
 func limited(h http.Handler) http.HandlerFunc {
-	limiter := rate.NewLimiter(proofsPerSecond, proofsAtOnce)
+	limiter := rate.NewLimiter(tapsPerSecond, tapsAtOnce)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if limiter.Allow() {
 			h.ServeHTTP(w, r)

@@ -62,21 +62,30 @@ func TestTheKeyIsUsedOnceForEachUnlock(t *testing.T) {
 	}
 }
 
-func TestAFloodOfSignInsHoldsUpNoTap(t *testing.T) {
+func TestAFloodOfSignInsShutsNobodyOut(t *testing.T) {
 	g, p := paired(t)
 	c, _ := serve(t, g, new(counter))
-	proof, refused := p.prove(g, approval()), false
-	for i := 0; i < 100*proofsAtOnce && !refused; i++ {
-		must(c.Challenge(t.Context(), Act{Token: token}))
-		refused = errors.Is(errOf(c.Admit(t.Context(), Proof{Act: Act{Token: token}})), errBusy)
+	signIn, stranger := Act{Token: token + "2"}, newPhone(t)
+	proof := p.prove(g, signIn)
+	for range 10 * tapsAtOnce {
+		want(t, "a stranger", errOf(c.Admit(t.Context(), stranger.answer(signIn, must(c.Challenge(t.Context(), signIn))))), ErrForged)
 	}
-	if !refused {
-		t.Error("there is no limit on the rate")
-	}
-	want(t, "the tap", errOf(c.Tap(t.Context(), proof)), nil)
+	want(t, "the owner's sign-in", errOf(c.Admit(t.Context(), proof)), nil)
+	want(t, "the owner's tap", errOf(c.Tap(t.Context(), p.prove(g, approval()))), nil)
+}
+
+func TestCallsHaveALimitOnSizeAndRate(t *testing.T) {
+	g, _ := paired(t)
+	c, _ := serve(t, g, new(counter))
 	if _, err := c.Challenge(t.Context(), Act{Token: strings.Repeat("x", MaxCall)}); err == nil {
 		t.Error("there is no limit on the size")
 	}
+	for range 100 * tapsAtOnce {
+		if errors.Is(errOf(c.Tap(t.Context(), Proof{})), errBusy) {
+			return
+		}
+	}
+	t.Error("there is no limit on the rate")
 }
 
 func TestAnAgentThatDiesInATapMayHaveSigned(t *testing.T) {
@@ -84,6 +93,6 @@ func TestAnAgentThatDiesInATapMayHaveSigned(t *testing.T) {
 	servers := make(chan io.Closer, 1)
 	c, server := serve(t, g, &counter{tapped: func() { (<-servers).Close() }})
 	servers <- server
-	want(t, "that tap", errOf(c.Tap(t.Context(), p.prove(g, approval()))), ErrPartial)
+	want(t, "that tap", errOf(c.Tap(t.Context(), p.prove(g, approval()))), errUnsure)
 	want(t, "the next", errOf(c.Tap(t.Context(), p.prove(g, approval()))), ErrAway)
 }

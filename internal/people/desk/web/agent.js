@@ -47,13 +47,16 @@ export async function signIn() {
   return Boolean(proof);
 }
 
+// A browser may send a tap twice by itself, so one whose unlock is spent may have counted, like one that the agent left unfinished.
+const mayHaveCounted = [410, 502];
+
 // authorise has the agent carry out one tap, and returns why part of it was held back. An error that is unsure may have counted.
 export async function authorise(tap, card, unlocked) {
   const proof = await prove({ tap });
   unlocked();
   const { held, answers } = await desk("agent/tap", { body: proof, patience: 60000 }).catch((error) => {
     const lost = new Error("your answer may not have arrived, since this phone lost touch with your desk. Once that answers, the card shows whether it counts");
-    throw Object.assign(error.status ? error : lost, { unsure: !error.status || error.status === 502 });
+    throw Object.assign(error.status ? error : lost, { unsure: !error.status || mayHaveCounted.includes(error.status) });
   });
   await remember({ taps: [tap], cards: [card.name], titles: [card.title], answers });
   return held;
