@@ -41,7 +41,7 @@ func BenchmarkSlowLink(b *testing.B) {
 		for _, uplink := range []string{"off", "auto", rate} {
 			b.Run(c.name+"/"+uplink, func(b *testing.B) {
 				server, clinic := behindAModem(b, rate, rtt, cmp.Or(c.congestion, "cubic"), uplink, max(c.devices, 1))
-				call := placeCall(b, clinic[0], server)
+				call := placeCall(b, clinic[0].Host, server.Addr+":7")
 				var inside, outside atomic.Int64
 				for _, d := range clinic {
 					if c.download {
@@ -94,7 +94,7 @@ func BenchmarkDICOMBesideACall(b *testing.B) {
 			archive.Shell("mkdir study")
 			archive.Start("storescp", "-od", "study", "104")
 			ns.Eventually(b, "the archive", func() error { _, err := scanner.Try("echoscu", archive.Addr, "104"); return err })
-			keys, call := typeOverSSH(b, scanner, archive), placeCall(b, scanner, archive)
+			keys, call := typeOverSSH(b, scanner, archive), placeCall(b, scanner.Host, archive.Addr+":7")
 			began := time.Now()
 			scanner.Shell("storescu " + archive.Addr + " 104 study/*")
 			b.ReportMetric(images*imageSize*8e-6/time.Since(began).Seconds(), "Mbit/s")
@@ -142,17 +142,20 @@ func pour(b *testing.B, from, to *ns.Host, address string, arrived *atomic.Int64
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { source.Close(); sink.Close() })
+	go flood(source, sink, arrived)
+}
+
+// flood returns once the connection has closed.
+func flood(source, sink net.Conn, arrived *atomic.Int64) {
 	go func() {
 		for buf, err := make([]byte, 64<<10), error(nil); err == nil; {
 			_, err = source.Write(buf)
 		}
 	}()
-	go func() {
-		buf := make([]byte, 64<<10)
-		for n, err := sink.Read(buf); err == nil; n, err = sink.Read(buf) {
-			arrived.Add(int64(n))
-		}
-	}()
+	buf := make([]byte, 64<<10)
+	for n, err := sink.Read(buf); err == nil; n, err = sink.Read(buf) {
+		arrived.Add(int64(n))
+	}
 }
 
 // roundTrips gets the time that each message took to come back.
@@ -175,12 +178,16 @@ func timeEchoes(w io.Writer, r io.Reader, size int, gap time.Duration) roundTrip
 	return trips
 }
 
-// report takes the trips so far.
-func (trips roundTrips) report(b *testing.B, name string, line time.Duration) {
-	var waits []float64
+// waits takes the trips so far, and returns them in milliseconds, less the line's own.
+func (trips roundTrips) waits(line time.Duration) (waits []float64) {
 	for range len(trips) {
 		waits = append(waits, (<-trips-line).Seconds()*1000)
 	}
+	return waits
+}
+
+func (trips roundTrips) report(b *testing.B, name string, line time.Duration) {
+	waits := trips.waits(line)
 	if slices.Sort(waits); len(waits) == 0 {
 		b.Fatalf("no %s came back", name)
 	}
@@ -191,8 +198,8 @@ func (trips roundTrips) report(b *testing.B, name string, line time.Duration) {
 }
 
 // placeCall sends what G.711 does, with no mark.
-func placeCall(b *testing.B, from, to *ns.Device) roundTrips {
-	c, err := from.Dial("udp", to.Addr+":7", time.Second)
+func placeCall(b testing.TB, from *ns.Host, address string) roundTrips {
+	c, err := from.Dial("udp", address, time.Second)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -67,7 +67,7 @@ func pinTo(cores []int) []string {
 	return []string{"taskset", "-c", strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ","), "env"}
 }
 
-func allowedCores(b *testing.B) (cores []int) {
+func allowedCores(b testing.TB) (cores []int) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		b.Fatal(err)
@@ -131,11 +131,25 @@ func describe(results, first []result) string {
 }
 
 // program returns the build that QMESH names, or else makes one.
-func program(b *testing.B) string {
+func program(b testing.TB) string {
 	if name := os.Getenv("QMESH"); name != "" {
 		return name
 	}
 	return ns.Build(b, "qmesh/cmd/qmesh")
+}
+
+// everyPeer returns this qmesh, and then those of -tun.peer.
+func everyPeer(tb testing.TB) []string {
+	return append([]string{"qmesh=qmesh:" + program(tb)}, tunPeers...)
+}
+
+func countRounds(b *testing.B) (rounds int) {
+	for b.Loop() {
+		if rounds++; rounds > 1000 {
+			b.Fatal("give the number of rounds, as in -benchtime 11x")
+		}
+	}
+	return rounds
 }
 
 // BenchmarkTUN compares tunnels between two namespaces. It leaves out a row unless it has one core more than both ends take.
@@ -143,14 +157,9 @@ func program(b *testing.B) string {
 //	go test ./e2e/bench -run - -bench 'TUN$' -benchtime 11x -timeout 1h -tun.peer wg=wireguard:/usr/bin/wireguard-go -tun.peer nebula=nebula:/usr/bin/nebula
 func BenchmarkTUN(b *testing.B) {
 	ns.Need(b, "ping", "ethtool", "taskset")
-	cores, rounds := allowedCores(b), 0
-	for b.Loop() {
-		if rounds++; rounds > 1000 {
-			b.Fatal("give the number of rounds, as in -benchtime 11x")
-		}
-	}
+	cores, rounds := allowedCores(b), countRounds(b)
 	var contenders []*contender
-	for _, peer := range append([]string{"qmesh=qmesh:" + program(b)}, tunPeers...) {
+	for _, peer := range everyPeer(b) {
 		contenders = append(contenders, newContender(b, peer))
 	}
 	fmt.Println(tunHeading)

@@ -137,16 +137,20 @@ func (f *traffic) target() string {
 	return netip.AddrPortFrom(netip.MustParseAddr(f.server), loadPort).String()
 }
 
+func useCongestion(name string) func(_, _ string, raw syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+		})
+		return errors.Join(closed, err)
+	}
+}
+
 func (f *traffic) startStreams(congestion string, n int) {
 	listener, err := ns.Inside(f.hosts[0], func() (*net.TCPListener, error) { return net.ListenTCP("tcp4", &net.TCPAddr{Port: loadPort}) })
 	f.must(err)
 	defer listener.Close()
-	dialer := net.Dialer{Timeout: 10 * time.Second, Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		closed := raw.Control(func(fd uintptr) {
-			err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion)
-		})
-		return errors.Join(closed, err)
-	}}
+	dialer := net.Dialer{Timeout: 10 * time.Second, Control: useCongestion(congestion)}
 	for range n {
 		from, err := ns.Inside(f.hosts[1], func() (net.Conn, error) { return dialer.Dial("tcp4", f.target()) })
 		f.must(err, listener.SetDeadline(time.Now().Add(dialer.Timeout)))

@@ -87,17 +87,21 @@ static_host_map: {"10.9.0.%[3]d": ["10.0.0.%[3]d:4242"]}
 listen: {host: 0.0.0.0, port: 4242, read_buffer: 10485760, write_buffer: 10485760, udp_offloads: true}
 cipher: aes
 routines: %[4]d
-tun: {mtu: 1440, use_offloads: true}
+tun: {mtu: %[5]d, use_offloads: true}
 firewall:
   outbound: [{port: any, proto: any, host: any}]
   inbound: [{port: any, proto: icmp, host: any}, {port: 5201-5204, proto: any, host: any}]
 `
 
-// nebula needs nebula-cert beside the program.
+// signNebula needs nebula-cert beside the program.
+func signNebula(h *ns.Host, program string, hosts int) {
+	h.Shell(fmt.Sprintf("%s-cert ca -name ca; for i in $(seq %d); do %[1]s-cert sign -name $i -ip 10.9.0.$i/24; done", program, hosts))
+}
+
 func (c *contender) nebula(_ *testing.B, line []string) {
-	c.hosts[0].Shell(fmt.Sprintf("%s-cert ca -name ca; for i in 1 2; do %[1]s-cert sign -name $i -ip 10.9.0.$i/24; done", line[0]))
+	signNebula(c.hosts[0], line[0], 2)
 	c.up = func(end int, pin []string, cores int) *ns.Process {
-		config := fmt.Sprintf(nebulaConfig, c.hosts[0].Dir, end+1, 2-end, cores)
+		config := fmt.Sprintf(nebulaConfig, c.hosts[0].Dir, end+1, 2-end, cores, 1440)
 		return c.hosts[end].Start(append(pin, line[0], "-config", c.hosts[end].Write("nebula.yml", config))...)
 	}
 }

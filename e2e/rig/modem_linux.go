@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"testing"
@@ -11,20 +12,42 @@ import (
 	ns "qmesh/internal/proof/netnstest"
 )
 
-// NewModemSite makes a LAN whose router reaches the mesh's gateway by a line with a rate, such as 10mbit, and a round trip.
-// Each end of the line queues 300 ms of packets. Nothing is translated, so neither side takes the other for a neighbour.
+// A Line is the way from a site's modem to its provider.
+type Line struct {
+	// Rate is as tc takes it, such as 10mbit.
+	Rate string
+	RTT  time.Duration
+	// Queue is what each end buffers. The default is 300 ms.
+	Queue time.Duration
+	// LosesUp and LosesDown are asked about each packet that has left its queue, unless they are nil.
+	LosesUp, LosesDown func(ip []byte) bool
+}
+
+// NewModemSite makes a LAN whose router reaches the mesh's gateway by a line that loses nothing but what overflows its queue.
 func NewModemSite(t testing.TB, m *ns.Mesh, rate string, rtt time.Duration) *NATSite {
-	s, provider := &NATSite{m: m, Router: ns.NewHost(t, "modem"), LAN: ns.NewSwitch(t), hosts: 1}, ns.NewHost(t, "provider")
-	s.Router.Plug(s.LAN, "192.168.1.1/24")
-	provider.Plug(m.Switch, "10.0.0.254/24")
+	return Line{Rate: rate, RTT: rtt}.Site(t, m)
+}
+
+// Site makes a LAN whose router reaches the mesh's gateway by the line.
+func (l Line) Site(t testing.TB, m *ns.Mesh) *NATSite {
+	s := &NATSite{m: m, hosts: 1}
+	s.Router, s.LAN = l.Lay(t, m.Switch)
 	m.Gateway.Shell("ip route add 192.168.1.0/24 via 10.0.0.254")
-	near, far := lineEnd(t, s.Router, rate, "10.0.0.0/24"), lineEnd(t, provider, rate, "192.168.1.0/24")
-	go delay(near, far, rtt/2)
-	go delay(far, near, rtt/2)
 	return s
 }
 
-func lineEnd(t testing.TB, h *ns.Host, rate, beyond string) *os.File {
+// Lay joins a new LAN, 192.168.1.0/24, to a switch on which its provider is 10.0.0.254.
+// Nothing is translated, so neither side takes the other for a neighbour.
+func (l Line) Lay(t testing.TB, internet *ns.Host) (modem, lan *ns.Host) {
+	modem, lan = ns.NewHost(t, "modem"), ns.NewSwitch(t)
+	provider := ns.NewHost(t, "provider").Plug(internet, "10.0.0.254/24")
+	near, far := l.end(t, modem.Plug(lan, "192.168.1.1/24"), "10.0.0.0/24"), l.end(t, provider, "192.168.1.0/24")
+	go delay(near, far, l.RTT/2, l.LosesUp)
+	go delay(far, near, l.RTT/2, l.LosesDown)
+	return modem, lan
+}
+
+func (l Line) end(t testing.TB, h *ns.Host, beyond string) *os.File {
 	end, err := ns.Inside(h, func() (*os.File, error) {
 		fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 		if err != nil {
@@ -40,12 +63,12 @@ func lineEnd(t testing.TB, h *ns.Host, rate, beyond string) *os.File {
 	}
 	t.Cleanup(func() { end.Close() })
 	h.Shell(fmt.Sprintf(`echo 1 > /proc/sys/net/ipv4/ip_forward; ip link set line txqueuelen 10000 up; ip route add %s dev line
-		tc qdisc add dev line root tbf rate %s burst 4k latency 300ms`, beyond, rate))
+		tc qdisc add dev line root tbf rate %s burst 4k latency %dms`, beyond, l.Rate, cmp.Or(l.Queue.Milliseconds(), 300)))
 	return end
 }
 
 // delay stands in for netem, which not every kernel has.
-func delay(from, to *os.File, by time.Duration) {
+func delay(from, to *os.File, by time.Duration, loses func([]byte) bool) {
 	type flight struct {
 		packet []byte
 		due    time.Time
@@ -64,6 +87,8 @@ func delay(from, to *os.File, by time.Duration) {
 		if err != nil {
 			return
 		}
-		line <- flight{buf[:n], time.Now().Add(by)}
+		if loses == nil || !loses(buf[:n]) {
+			line <- flight{buf[:n], time.Now().Add(by)}
+		}
 	}
 }
