@@ -39,7 +39,12 @@ require (
 
 require github.com/Microsoft/go-winio v0.6.4
 
-require github.com/prometheus/procfs v0.23.0
+require (
+	github.com/klauspost/reedsolomon v1.14.2
+	github.com/prometheus/procfs v0.23.0
+)
+
+require github.com/klauspost/cpuid/v2 v2.3.0 // indirect
 
 require github.com/gofrs/flock v0.13.2
 

@@ -78,6 +78,8 @@ type Status struct {
 
 	Listen netip.AddrPort `json:"listen"`
 	Links  []Link         `json:"links"`
+	// Losses lists the far devices whose bulk data lately met loss on its way here, the worst first.
+	Losses []Loss `json:"losses,omitempty"`
 	// NearbyVouchers holds those that are heard on this device's LAN, linked or not.
 	NearbyVouchers []wire.Key `json:"nearby_vouchers,omitempty"`
 	// Pair is set on a running gateway that shares an address, and on its standby.
@@ -164,6 +166,24 @@ type Counters struct {
 	BytesIn    uint64            `json:"bytes_in"`
 	BytesOut   uint64            `json:"bytes_out"`
 	Drops      map[string]uint64 `json:"drops"`
+	Repairs    Repairs           `json:"repairs"`
+}
+
+// Repairs counts packets on far paths.
+type Repairs struct {
+	// Expected is the bulk data that was sent here. Lost is what did not arrive, and Repaired what of that was made good.
+	Expected uint64 `json:"expected"`
+	Lost     uint64 `json:"lost"`
+	Repaired uint64 `json:"repaired"`
+	// Repeats and Parity are what this device sent to make good its own losses.
+	Repeats uint64 `json:"repeats"`
+	Parity  uint64 `json:"parity"`
+}
+
+// A Loss is the share of a device's packets that its path loses, congestion aside.
+type Loss struct {
+	Device string  `json:"device"`
+	Share  float64 `json:"share"`
 }
 
 // A Device is a current member.

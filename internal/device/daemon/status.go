@@ -251,6 +251,10 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	t, c := d.tunnel.Stats(), &s.Counters
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
 	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
+	c.Repairs = api.Repairs{Expected: t.Repairs.Sent, Lost: t.Repairs.Lost, Repaired: t.Repairs.Repaired, Repeats: t.Repeated, Parity: t.Parity}
+	for _, loss := range d.tunnel.Losses() {
+		s.Losses = append(s.Losses, api.Loss{Device: v.Roster.Label(loss.Peer), Share: loss.Share})
+	}
 	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
 	s.Warnings = append(s.Warnings, d.side.Warnings()...)
 	d.describePair(s)

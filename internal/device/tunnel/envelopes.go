@@ -33,6 +33,8 @@ func (t *Tunnel) dispatch(from wire.Key, body []byte) wire.Refusal {
 		t.answerEcho(from, m)
 	case envelope.EchoReply:
 		t.observeEcho(from, m)
+	case envelope.Missed:
+		return t.takeRequest(from, m)
 	case envelope.LeadQuery, envelope.LeadReply, envelope.Inquiry, envelope.Reply:
 		return t.dispatchWithoutLease(from, m)
 	default:

@@ -23,7 +23,7 @@ func TestNoBatchOutlastsABarALapseOrASleep(t *testing.T) {
 	} {
 		for _, direction := range []string{"leaving", "arriving", "half written"} {
 			SimulateCase(t, name+", "+direction, func(t *testing.T) {
-				w := NewWorld(t, "gateway", "a", "b")
+				w := newWorld(t, "gateway", "a", "b")
 				a, b := w.Up("a"), w.Up("b")
 				Stream(a, b)
 				before, order, judge, peer := b.Got(a), b.Inbound(), b, a

@@ -18,7 +18,7 @@ import (
 
 func TestPublishingAViewClosesTheGate(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		w := NewWorld(t, "gateway", "a", "stolen")
+		w := newWorld(t, "gateway", "a", "stolen")
 		gateway, a, stolen := w.Up("gateway"), w.Up("a"), w.Up("stolen")
 		if !Passes(stolen, a) || !Passes(a, stolen) || !Passes(a, gateway) {
 			t.Fatal("no traffic before the removal")
@@ -47,7 +47,7 @@ func TestPublishingAViewClosesTheGate(t *testing.T) {
 
 func TestHeldPacketsAreJudgedAgain(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		w := NewWorld(t, "a", "b")
+		w := newWorld(t, "a", "b")
 		a, b := w.Up("a"), w.Up("b")
 		a.SendTo(b)
 		time.Sleep(w.Delay / 2)
@@ -61,7 +61,7 @@ func TestHeldPacketsAreJudgedAgain(t *testing.T) {
 
 func TestLapseAndWake(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		w := NewWorld(t, "gateway", "a", "b")
+		w := newWorld(t, "gateway", "a", "b")
 		gateway, a, b := w.Up("gateway"), w.Up("a"), w.Up("b")
 		expect := func(when string, peer, voucher bool) {
 			t.Helper()
@@ -93,7 +93,7 @@ func TestLapseAndWake(t *testing.T) {
 // A member whose own gate is told that the subnet, or the phone, is behind it.
 func TestSourceMustBeTheSenders(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		w := NewWorld(t, "gateway", "a", "liar")
+		w := newWorld(t, "gateway", "a", "liar")
 		subnet, box := netip.MustParsePrefix("192.168.7.0/24"), netip.MustParseAddr("192.168.7.9")
 		key := w.Org.Key
 		w.Change(roster.Change{Edit: []roster.MemberEdit{{Key: key("gateway"), AddRoutes: []netip.Prefix{subnet}}}})
@@ -128,7 +128,7 @@ func TestSourceMustBeTheSenders(t *testing.T) {
 
 func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		w := NewWorld(t, "gateway", "a")
+		w := newWorld(t, "gateway", "a")
 		w.Change(w.Org.Add(chaintest.Device{Name: "phone", Networks: []string{"clinic"}, Via: "gateway"}))
 		phone, _ := w.Org.Head.Roster.ByName("phone")
 		gateway, a := w.Up("gateway"), w.Up("a")
@@ -180,7 +180,7 @@ func TestAPhoneCannotReachTheDaemonsPortThroughItsOwnTunnel(t *testing.T) {
 
 func TestOnlyTheDaemonsOwnDatagramsAreALoop(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
-		a := NewWorld(t, "a").Up("a")
+		a := newWorld(t, "a").Up("a")
 		from := func(source netip.Addr) []byte {
 			packet := Datagram(source, source.Next())
 			header.UDP(header.IPv4(packet).Payload()).SetSourcePort(a.LocalAddr().Port())

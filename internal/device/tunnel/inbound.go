@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/repair"
 	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
@@ -34,6 +37,9 @@ type part struct {
 	session *session.Session
 	from    packet.Remote
 	end     int
+	// mender is the peer's, if it has one. sealed holds the copies of messages that it wants.
+	mender *mender
+	sealed [][]byte
 }
 
 func (t *Tunnel) newDelivery() *delivery {
@@ -64,7 +70,11 @@ func (d *delivery) open() {
 		space = space[len(d.runs[i].Data):]
 	}
 	d.runs = nil
-	d.t.inbound.Finish(d.ticket, ippacket.Flows(d.opened), d.delivering)
+	flows := ippacket.Flows(d.opened)
+	if slices.ContainsFunc(d.parts, func(p part) bool { return p.sealed != nil }) { // parity may rebuild any flow's
+		flows = batch.AllFlows
+	}
+	d.t.inbound.Finish(d.ticket, flows, d.delivering)
 }
 
 func (d *delivery) openRun(run *packet.Run, space []byte, now time.Duration) {
@@ -79,10 +89,7 @@ func (d *delivery) openRun(run *packet.Run, space []byte, now time.Duration) {
 			if index := wg.Receiver(message); s == nil || s.Local != index {
 				s = t.sessions.Find(index)
 			}
-			var opened []byte
-			if opened, refusal = t.sessions.Decrypt(s, space[:len(message)], message, run, now); refusal == "" {
-				d.add(opened, s, run.From)
-			}
+			refusal = d.openMessage(s, space[:len(message)], message, run, now)
 			space = space[len(message):]
 		default:
 			refusal = t.sessions.ReceiveBare(message, run.From)
@@ -93,20 +100,47 @@ func (d *delivery) openRun(run *packet.Run, space []byte, now time.Duration) {
 	}
 }
 
-func (d *delivery) add(opened []byte, s *session.Session, from packet.Remote) {
-	if n := len(d.parts); n == 0 || d.parts[n-1].session != s || d.parts[n-1].from != from {
-		d.parts = append(d.parts, part{session: s, from: from})
+func (d *delivery) openMessage(s *session.Session, space, message []byte, run *packet.Run, now time.Duration) wire.Refusal {
+	if repair.IsParity(message) && s != nil && s.Peer().Offers(envelope.Repairs) {
+		d.partFor(s, run.From).collect(message)
+		return ""
 	}
-	d.opened = append(d.opened, opened)
-	d.parts[len(d.parts)-1].end = len(d.opened)
+	opened, refusal := d.t.sessions.Decrypt(s, space, message, run, now)
+	if refusal == "" {
+		p := d.partFor(s, run.From)
+		d.opened = append(d.opened, opened)
+		p.end = len(d.opened)
+		p.collect(message)
+	}
+	return refusal
+}
+
+func (d *delivery) partFor(s *session.Session, from packet.Remote) *part {
+	if n := len(d.parts); n == 0 || d.parts[n-1].session != s || d.parts[n-1].from != from {
+		d.parts = append(d.parts, part{session: s, from: from, end: len(d.opened), mender: d.t.menderOf(s.Peer())})
+	}
+	return &d.parts[len(d.parts)-1]
+}
+
+func (p *part) collect(message []byte) {
+	if p.mender != nil && p.mender.wantsSealed.Load() {
+		p.sealed = append(p.sealed, bytes.Clone(message))
+	}
 }
 
 func (d *delivery) deliver() {
 	start, now := 0, d.t.sessions.Uptime()
 	for _, p := range d.parts {
-		if bufs := p.session.Accept(d.opened[start:p.end], p.from, now); len(bufs) > 0 {
-			d.grouper.Group(bufs)
-			d.t.admit(p.session, bufs, now)
+		admit := func(bufs [][]byte) {
+			if len(bufs) > 0 {
+				d.grouper.Group(bufs)
+				d.t.admit(p.session, bufs, now)
+			}
+		}
+		if p.mender != nil {
+			p.mender.deliver(p, d.opened[start:p.end], admit)
+		} else {
+			admit(p.session.Accept(d.opened[start:p.end], p.from, now))
 		}
 		start = p.end
 	}

@@ -8,7 +8,9 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/repair"
 	"qmesh/internal/device/tunnel/session"
+	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
 )
@@ -27,6 +29,8 @@ type departure struct {
 	// passed holds the packets that are to leave, and then their messages. stretches divides it.
 	passed    [][]byte
 	stretches []stretch
+	// copies holds an entry for each packet of the stretches that are kept. It is empty for one that is not to be repaired.
+	copies []session.Staged
 	// These are its own methods, bound once.
 	sealing, sending func()
 }
@@ -38,6 +42,8 @@ type stretch struct {
 	session    *session.Session
 	tos        packet.TOS
 	start, end int
+	// kept is set if its messages may have to be sent again.
+	kept bool
 }
 
 func (t *Tunnel) newDeparture() *departure {
@@ -146,7 +152,7 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 			s = p.Current(now)
 			if waits = s == nil || mayWait && t.shapes(p); !waits {
 				s.Sending(now)
-				d.stretches = append(d.stretches, stretch{clearanceOf(packet), p, s, tos, len(d.passed), 0})
+				d.stretches = append(d.stretches, stretch{clearanceOf(packet), p, s, tos, len(d.passed), 0, t.keeps(p, packet, now)})
 			}
 		}
 		switch {
@@ -154,15 +160,28 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 			if verdict.From == nil { // or else it was counted on its way in
 				tally.Passed(&verdict, len(packet))
 			}
-			verdict.Translate(packet)
-			d.passed = append(d.passed, buf)
-			d.stretches[len(d.stretches)-1].end = len(d.passed)
+			d.pass(&pass, &verdict, buf)
 		case staged != nil:
 			t.hold(p, s, staged[i], now)
 		default:
 			t.hold(p, s, session.NewStaged(&pass, packet), now)
 		}
 	}
+}
+
+// pass adds a packet to the last stretch.
+func (d *departure) pass(pass *policy.Pass, verdict *policy.Verdict, buf []byte) {
+	s, packet := &d.stretches[len(d.stretches)-1], buf[ippacket.Headroom:]
+	if s.kept {
+		var c session.Staged
+		if repair.Covers(packet) {
+			c = session.NewStaged(pass, packet)
+		}
+		d.copies = append(d.copies, c)
+	}
+	verdict.Translate(packet)
+	d.passed = append(d.passed, buf)
+	s.end = len(d.passed)
 }
 
 // hold keeps a packet until its peer has a session, or else until its turn.
@@ -182,19 +201,31 @@ func (d *departure) sealInTurn() {
 func (d *departure) seal() {
 	d.t.counts.tx.add(d.passed)
 	for _, s := range d.stretches {
+		if s.kept {
+			s.peer.Repair.Keeping(d.t.sessions.Uptime(), s.end-s.start, shaper.Size(d.passed[s.start:s.end]))
+		}
 		d.t.meter(s.peer, d.passed[s.start:s.end])
 		s.session.Seal(d.passed[s.start:s.end], d.t.cfg.MTU)
 	}
 }
 
 func (d *departure) send() {
-	t := d.t
+	t, copies := d.t, d.copies
 	for _, s := range d.stretches {
-		if messages := d.passed[s.start:s.end]; t.stands(s.clearance, len(messages)) {
+		var packets []session.Staged
+		if s.kept {
+			packets, copies = copies[:s.end-s.start], copies[s.end-s.start:]
+		}
+		switch messages := d.passed[s.start:s.end]; {
+		case !t.stands(s.clearance, len(messages)):
+		case s.kept:
+			t.sendKept(s, messages, packets)
+		default:
 			s.session.Send(s.tos, messages)
 		}
 	}
 	clear(d.stretches)
-	d.passed, d.stretches = d.passed[:0], d.stretches[:0]
+	clear(d.copies)
+	d.passed, d.stretches, d.copies = d.passed[:0], d.stretches[:0], d.copies[:0]
 	t.departures.Put(d)
 }

@@ -72,6 +72,7 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 	if before, due := p.Shaped.Sending(now, len(bufs), shaper.Size(bufs), tcp); due {
 		if way := t.cfg.Mux.Way(p.Remote()); !way.Local {
 			probe := envelope.EchoRequest{Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
+			probe.RepairTrip = uint16(p.Repair.Trip(now).Milliseconds())
 			t.cfg.Mux.Send(p.Remote().Key, packet.Echoes, probe.Encode())
 		}
 	}
@@ -80,11 +81,12 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 // answerEcho runs on the Mux's reader, so that no queue of this device's adds to the delay.
 func (t *Tunnel) answerEcho(from wire.Key, m envelope.EchoRequest) {
 	p, now := t.sessions.Known(from), t.sessions.Uptime()
-	if p == nil {
+	if p == nil || t.filter.Refuses(from) != "" {
 		return
 	}
-	if received, ok := p.Shaped.Answer(); ok && t.filter.Refuses(from) == "" {
-		m.Echo.Arrived, m.Echo.ArrivedBytes = now, received
+	t.takeOffer(p, m, now)
+	if received, ok := p.Shaped.Answer(); ok {
+		m.Echo.Arrived, m.Echo.ArrivedBytes, m.RepairTrip = now, received, 0
 		t.cfg.Mux.Send(from, packet.Echoes, envelope.EchoReply(m).Encode())
 	}
 }
@@ -98,4 +100,5 @@ func (t *Tunnel) observeEcho(from wire.Key, m envelope.EchoReply) {
 	if t.shaping.Observe(now, t.cfg.Clock.Now().Wall, &p.Shaped, shaper.Echo(m.Echo)); free && p.Shaped.Limited() {
 		t.cfg.Logger.Debug("a tunnel has learnt its path's rate", "peer", from.Short(), "kbit", int(t.shaping.Rate(&p.Shaped)/shaper.Kbit))
 	}
+	p.Repair.Measured(t.shaping.RoundTrip(&p.Shaped))
 }

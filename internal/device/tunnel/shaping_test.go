@@ -15,7 +15,7 @@ import (
 const halfASecond = 55
 
 func burstThroughAMbit(t *testing.T, beyondLAN bool) (near, far *Node) {
-	w := NewWorld(t, "gateway", "near", "far")
+	w := newWorld(t, "gateway", "near", "far")
 	near, far = w.UpWith("near", tunnel.Config{Uplink: shaper.Uplink{Rate: shaper.Mbit}}), w.Up("far")
 	near.Far.Store(beyondLAN)
 	if !Passes(near, far) {

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/repair"
 )
 
 // ErrLoop is the reason for dropping the daemon's own packet, which a route led into its tunnel.
@@ -21,6 +23,9 @@ type Stats struct {
 	Handshakes uint64
 	// The IP packets that passed the gate.
 	RxPackets, TxPackets, RxBytes, TxBytes uint64
+	// Repairs counts the messages of the far peers that send bulk data here. Repeated and Parity count what this device sent for their like.
+	Repairs          repair.Tally
+	Repeated, Parity uint64
 	// Drops counts packets by the reason for refusing them.
 	Drops map[string]uint64
 }
@@ -39,9 +44,17 @@ func (t *traffic) add(bufs [][]byte) {
 
 type counters struct {
 	rx, tx traffic
+	// The first three are a repair.Tally.
+	expected, lost, repaired, repeated, parity atomic.Uint64
 
 	mu    sync.Mutex
 	drops map[string]uint64
+}
+
+func (c *counters) addRepairs(t repair.Tally) {
+	c.expected.Add(t.Sent)
+	c.lost.Add(t.Lost)
+	c.repaired.Add(t.Repaired)
 }
 
 func (c *counters) drop(reason wire.Refusal, packets int) {
@@ -62,12 +75,32 @@ func (t *Tunnel) Stats() Stats {
 	s := Stats{
 		RxPackets: c.rx.packets.Load(), RxBytes: c.rx.bytes.Load(),
 		TxPackets: c.tx.packets.Load(), TxBytes: c.tx.bytes.Load(),
+		Repairs: repair.Tally{Sent: c.expected.Load(), Lost: c.lost.Load(), Repaired: c.repaired.Load()}, Repeated: c.repeated.Load(), Parity: c.parity.Load(),
 	}
 	s.Peers, s.Handshakes = t.sessions.Count()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.Drops = maps.Clone(c.drops)
 	return s
+}
+
+// A Loss is the share of a peer's bulk data that the path has lately lost, congestion aside.
+type Loss struct {
+	Peer  wire.Key
+	Share float64
+}
+
+// Losses lists the far peers whose paths lose a packet in a thousand or more, the worst first.
+func (t *Tunnel) Losses() (losses []Loss) {
+	t.mending.menders.Range(func(_, value any) bool {
+		m := value.(*mender)
+		if share := float64(m.loss.Load()) / 1e6; share >= 0.001 && t.sessions.Known(m.peer.Remote().Key) == m.peer {
+			losses = append(losses, Loss{m.peer.Remote().Key, share})
+		}
+		return true
+	})
+	slices.SortFunc(losses, func(a, b Loss) int { return cmp.Compare(b.Share, a.Share) })
+	return losses
 }
 
 // Packets counts the packets that have passed the gate, either way. Unlike Stats it costs nothing.

@@ -6,7 +6,7 @@
 // policy about every packet in both directions, so that publishing a view is all it takes to cut a device off.
 //
 // Everything else may lag, and has a package of its own, which Open wires in: session makes
-// handshakes, teardown ends connections, diag explains failures, and fence saves the mesh's addresses.
+// handshakes, repair makes good losses, teardown ends connections, diag explains failures, and fence saves the mesh's addresses.
 package tunnel
 
 import (
@@ -134,6 +134,8 @@ type Tunnel struct {
 	deliveries, departures sync.Pool
 	resubmitted            requeue
 	shaping                shaping
+	repeating              repeating
+	mending                mending
 	port                   uint16
 	counts                 counters
 	accepted               arrivals
@@ -186,6 +188,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
 	t.shaping = shaping{shaper.New[session.Staged](cfg.Uplink.Rate), make(chan struct{}, 1)}
+	t.repeating.requests = make(chan request, queuedRequests)
 	t.stamps = wg.NewStamps(saved.Stamps, func() { wait.Signal(t.moved) })
 	t.sessions = t.newSessions()
 	if err := t.openStack(); err != nil {
@@ -205,6 +208,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	cfg.Mux.HandleTunnel(t.phones.roaming.Before(t.receive))
 	t.reading.Go(t.serveStack)
 	t.running.Go(t.serveShaper)
+	t.running.Go(t.serveRepeats)
 	t.running.Go(t.sessions.Run)
 	t.running.Go(t.reaper.Run)
 	t.running.Go(t.followRoster)

@@ -111,6 +111,7 @@ func (a *app) printStatus(s *api.Status) {
 	if more := len(s.Links) - shownLinks; more > 0 {
 		t.row("link", fmt.Sprintf("and %d more", more))
 	}
+	printRepairs(t, s)
 	for _, warning := range s.Warnings {
 		t.row("warning", warning)
 	}
@@ -118,6 +119,23 @@ func (a *app) printStatus(s *api.Status) {
 }
 
 const shownLinks = 8
+
+func printRepairs(t *table, s *api.Status) {
+	var losses []string
+	for _, loss := range s.Losses {
+		losses = append(losses, fmt.Sprintf("%.1f%% from %s", 100*loss.Share, loss.Device))
+	}
+	if len(losses) > 0 {
+		t.row("loss", someOf(losses, 5))
+	}
+	r := s.Counters.Repairs
+	if r.Repaired > 0 {
+		t.row("repairs", fmt.Sprintf("made good %d of the %d packets that were lost on their way here", r.Repaired, r.Lost))
+	}
+	if r.Repeats+r.Parity > 0 {
+		t.row("repairs", fmt.Sprintf("sent %d packets again, and %d of parity", r.Repeats, r.Parity))
+	}
+}
 
 func printLogStatus(t *table, s *api.Status) {
 	head := fmt.Sprintf("%s at position %d, head %s", s.Log, s.Position, s.Head.Short())

@@ -83,9 +83,22 @@ func Format(s *api.Status) []byte {
 	p.counters("control_bytes_total", "Bytes of sync messages.", "direction", inOut(c.ControlBytesIn, c.ControlBytesOut))
 	p.counters("tunnel_bytes_total", "Bytes through tunnels.", "direction", inOut(c.BytesIn, c.BytesOut))
 	p.counters("tunnel_packets_total", "Packets through tunnels.", "direction", inOut(c.PacketsIn, c.PacketsOut))
+	p.repairs(s)
 	p.counters("dropped_packets_total", "Packets that the gate dropped.", "reason", c.Drops)
 	p.counters("refusals_total", "Signed objects and messages refused.", "reason", c.Refusals)
 	return p.Bytes()
+}
+
+func (p *page) repairs(s *api.Status) {
+	r := s.Counters.Repairs
+	p.counter("far_packets_total", "Packets of bulk data that far devices sent here.", r.Expected)
+	p.counter("lost_packets_total", "Those that did not arrive.", r.Lost)
+	p.counter("repaired_packets_total", "Those of them that were made good.", r.Repaired)
+	p.counters("repair_packets_sent_total", "Packets sent to make good a path's losses.", "kind", map[string]uint64{"repeat": r.Repeats, "parity": r.Parity})
+	p.family("path_loss_ratio", "gauge", "The share of a far device's packets that its path has lately lost, congestion aside.")
+	for _, loss := range s.Losses {
+		p.sample("path_loss_ratio", loss.Share, label("device", loss.Device))
+	}
 }
 
 func flag(b bool) float64 {

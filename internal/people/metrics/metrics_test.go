@@ -44,12 +44,14 @@ func TestPrometheusReadsTheStatus(t *testing.T) {
 			{Network: "a", Voucher: "a1", Health: "dark", Heard: new(120.0), Release: awkward}, {Network: "a", Voucher: "a2", Health: "dark"},
 			{Network: "b", Health: "ok", Up: new(7)},
 		},
-		Counters: api.Counters{BytesOut: 1 << 40, Refusals: map[string]uint64{awkward: 3}},
+		Counters: api.Counters{BytesOut: 1 << 40, Refusals: map[string]uint64{awkward: 3}, Repairs: api.Repairs{Lost: 9, Repaired: 8, Parity: 40}},
+		Losses:   []api.Loss{{Device: "scanner", Share: 0.01}},
 	})
 	for key, want := range map[string]float64{
 		"qmesh_member": 1, "qmesh_log_position": 25_000, "qmesh_log_lag_entries": 7, "qmesh_log_unsealed_entries": 0,
 		"qmesh_log_unsynced_entries": 1, "qmesh_log_frozen": 1, "qmesh_log_forked": 1, "qmesh_lease_remaining_seconds": 90.5,
 		"qmesh_site_health/a/dark": 1, "qmesh_site_heard_seconds/a/a1": 120, "qmesh_site_devices_up/b": 7, "qmesh_site_release_info/a/a1/" + awkward: 1,
+		"qmesh_lost_packets_total": 9, "qmesh_repaired_packets_total": 8, "qmesh_repair_packets_sent_total/parity": 40, "qmesh_path_loss_ratio/scanner": 0.01,
 		"qmesh_tunnel_bytes_total/out": 1 << 40, "qmesh_refusals_total/" + awkward: 3, "qmesh_build_info/1.2": 1,
 	} {
 		if value, ok := got[key]; !ok || value != want {

@@ -38,6 +38,7 @@ const (
 	leadReply
 	echoRequest
 	echoReply
+	missed
 )
 
 var decoders = map[kind]func([]byte) (Message, error){
@@ -53,6 +54,7 @@ var decoders = map[kind]func([]byte) (Message, error){
 	leadReply:   decode[LeadReply],
 	echoRequest: decode[EchoRequest],
 	echoReply:   decode[EchoReply],
+	missed:      decode[Missed],
 }
 
 type header struct {

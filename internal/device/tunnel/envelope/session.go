@@ -16,6 +16,8 @@ const (
 	Echoes
 	// Acks means that it acknowledges a flow to which it sends no replies.
 	Acks
+	// Repairs means that it asks for lost messages again, when their sender offers that.
+	Repairs
 )
 
 // A Handshake wraps one of WireGuard's handshake messages. WireGuard mixes the preshared key in only at the

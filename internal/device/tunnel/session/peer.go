@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/repair"
 	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
@@ -47,6 +48,8 @@ type Peer struct {
 	declinedUntil moment // until when it is taken to have lapsed
 	// Shaped belongs to the tunnel's Shaper.
 	Shaped shaper.Tunnel[Staged]
+	// Repair says whether what is sent to it is kept, in case it is lost.
+	Repair repair.Offer
 	// falseMarks counts its packets that came marked as congested, though they had not asked for that.
 	falseMarks atomic.Uint32
 	// features holds the envelope.Features of its last handshake.
@@ -83,6 +86,9 @@ type Peer struct {
 // Remote returns where a peer with a session is sent its packets.
 func (p *Peer) Remote() packet.Remote { return *p.remote.Load() }
 
+// Peer returns the other end.
+func (s *Session) Peer() *Peer { return s.peer }
+
 // Life tells this record of the peer from any earlier one.
 func (p *Peer) Life() uint64 { return p.life }
 
@@ -97,7 +103,7 @@ func (t *Table) features() (f envelope.Features) {
 	if t.cfg.Mux.ReadsECN() {
 		f |= envelope.ReadsECN
 	}
-	return f | envelope.Echoes | envelope.Acks
+	return f | envelope.Echoes | envelope.Acks | envelope.Repairs
 }
 
 // act changes a peer, unless it has been dropped.

@@ -136,9 +136,21 @@ func (s *Shaper[P]) pop(now time.Duration, t *Tunnel[P]) (parcel P, send bool) {
 		return parcel, false
 	}
 	t.deficit -= w.size()
-	t.pacer.charge(now, rate.timeFor(w.size()))
-	s.pacer.charge(now, s.uplink.timeFor(w.size()))
+	s.charge(now, t, rate, w.size())
 	return w.parcel, true
+}
+
+// Charge counts bytes that have gone ahead of a tunnel's queue, so that what waits there makes up for them.
+func (s *Shaper[P]) Charge(now time.Duration, t *Tunnel[P], bytes int) {
+	t.sent.Add(uint64(bytes))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charge(now, t, t.autorate.current(now), bytes)
+}
+
+func (s *Shaper[P]) charge(now time.Duration, t *Tunnel[P], rate Rate, bytes int) {
+	t.pacer.charge(now, rate.timeFor(bytes))
+	s.pacer.charge(now, s.uplink.timeFor(bytes))
 }
 
 // Observe takes the answer to one of a tunnel's probes. wall is the time of day.
@@ -147,6 +159,13 @@ func (s *Shaper[P]) Observe(now time.Duration, wall time.Time, t *Tunnel[P], e E
 	defer s.mu.Unlock()
 	t.autorate.observe(now, wall, e, t.carriesTCP(now))
 	t.publish(now)
+}
+
+// RoundTrip returns the least that a tunnel's echoes have lately taken, or zero.
+func (s *Shaper[P]) RoundTrip(t *Tunnel[P]) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return t.autorate.gauge.rtt
 }
 
 // Rate returns the rate that a tunnel has learnt, or zero.

@@ -75,6 +75,9 @@ func Receiver(message []byte) uint32 {
 	return le.Uint32(message[4:])
 }
 
+// Counter returns that of a transport message, or of what Session.Open has made of one.
+func Counter(message []byte) uint64 { return le.Uint64(message[8:]) }
+
 func header(kind Kind, indexes ...uint32) []byte {
 	message := le.AppendUint32(make([]byte, 0, device.MessageInitiationSize), uint32(kind))
 	for _, index := range indexes {
