@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/view"
 )
@@ -34,6 +35,10 @@ func (h *secretHost) Onward(from wire.Key) (peers []wire.Key) {
 	return peers
 }
 
+func (h *secretHost) Exposed(to wire.Key) bool {
+	return h.r.link(to) == nil && h.r.ledger.Roster().Format() >= roster.ReplyKeyFormat
+}
+
 func (h *secretHost) Send(to wire.Key, m secret.Message) {
 	if body := (VoucherMessage{Secret: &m}).Frame(); h.r.link(to) != nil {
 		h.r.send(to, body)
@@ -60,7 +65,7 @@ func (v *vouching) openRing() (*secret.Ring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the group secrets: %w", err)
 	}
-	return secret.Open(secret.Config{Scope: r.cfg.Scope, Self: r.self, Exchange: r.cfg.Exchange, Host: &secretHost{r: r}, Stored: stored})
+	return secret.Open(secret.Config{Scope: r.cfg.Scope, Self: r.self, Exchange: r.cfg.Exchange, Rand: r.cfg.Rand, Host: &secretHost{r: r}, Stored: stored})
 }
 
 // WantSecret fetches the group secret from a member that has shown a newer one,

@@ -72,6 +72,8 @@ type draft struct {
 	work   budget
 	// revised means that members are edited as by a change with a revision, though this one has none.
 	revised bool
+	// resumable holds the pairs that were ended concurrently with the change in hand.
+	resumable []endedPair
 }
 
 func (d *draft) apply(written *Change, parent *Authority) {
@@ -100,11 +102,12 @@ func (d *draft) apply(written *Change, parent *Authority) {
 	if c.Seen > 0 || d.revised {
 		edit = d.editMember
 	}
-	handed := d.handedOver(c, asked)
+	handed, followEnds := d.handedOver(c, asked), d.watchPairs(c)
 	for i, e := range c.Edit {
 		d.note("device "+e.Key.Short(), Change{Edit: c.Edit[i : i+1]}, edit(e))
 	}
 	d.takeBack(handed)
+	followEnds()
 	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
 	d.changeHubs(c)
 	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))

@@ -16,6 +16,9 @@ const LatestFormat = 6
 // MaxFormat is the newest format of the log that this build reads.
 const MaxFormat = 6
 
+// ReplyKeyFormat is the first format whose devices all read a question that names a key for its answer: see package reply.
+const ReplyKeyFormat = 6
+
 // MergeFormat is the first format in which no bulk edit alters what an unrelated change does, and no restriction is dropped.
 const MergeFormat = 5
 

@@ -103,6 +103,7 @@ func (d *draft) merge(c *Change) *Change {
 		m.findRivals(c)
 		c = d.Forward(c)
 	}
+	d.resumable = m.resumable()
 	rest, precedent := *c, precedentOf(c, d.mergesExactly())
 	for i, edit := range c.Networks {
 		if edit.EditsRules() {

@@ -62,7 +62,8 @@ type settings struct {
 	FirstSubnets   []Route `cbor:"152,keyasint,omitempty"`
 	ReleasedRoutes []Route `cbor:"153,keyasint,omitempty"`
 
-	Hubs []Hub `cbor:"160,keyasint,omitempty"` // sorted by key
+	Hubs       []Hub       `cbor:"160,keyasint,omitempty"` // sorted by key
+	EndedPairs []endedPair `cbor:"161,keyasint,omitempty"`
 }
 
 // ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.

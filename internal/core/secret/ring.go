@@ -3,11 +3,13 @@ package secret
 import (
 	"cmp"
 	"crypto/ecdh"
+	"io"
 	"maps"
 	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/reply"
 	"qmesh/internal/base/wire"
 )
 
@@ -31,6 +33,9 @@ type Message struct {
 	// Want asks for the newest secret, if its epoch is this or later.
 	Want uint64  `cbor:"1,keyasint,omitempty"`
 	Give *Secret `cbor:"2,keyasint,omitempty"`
+	// ReplyTo comes with a Want that goes by no link, and Sealed is then the answer, in place of Give. Only a link has forward secrecy of its own.
+	ReplyTo *reply.Key `cbor:"3,keyasint,omitempty"`
+	Sealed  []byte     `cbor:"4,keyasint,omitempty"`
 }
 
 // A Held is a secret that matched a commitment in the accepted log.
@@ -53,6 +58,8 @@ type Host interface {
 	Links() []wire.Key
 	// Onward returns those of Links that may not have had a secret which came from a peer.
 	Onward(from wire.Key) []wire.Key
+	// Exposed reports whether a message to a peer would go by no link, in a log whose devices all read ReplyTo.
+	Exposed(to wire.Key) bool
 	// Send uses a link if there is one.
 	Send(to wire.Key, m Message)
 	// Save stores the record that Config.Stored brings back, when Held has changed.
@@ -65,6 +72,7 @@ type Config struct {
 	Self     wire.Key
 	Exchange *ecdh.PrivateKey
 	Host     Host
+	Rand     io.Reader
 	// Stored is the last record saved, or nil.
 	Stored []byte
 }
@@ -79,6 +87,8 @@ type Ring struct {
 	rotations []Rotation
 	held      []Held // newest first
 	early     map[wire.Key]Secret
+	// opener serves until the next secret is taken.
+	opener *reply.Opener
 
 	lacking time.Duration // since when the newest has been missing
 	retry   pace.Retry
@@ -155,7 +165,7 @@ func (r *Ring) take(from wire.Key, s Secret) bool {
 	}
 	held := append(slices.Clone(r.held), Held{Epoch: epoch, Secret: s})
 	slices.SortFunc(held, func(a, b Held) int { return cmp.Compare(b.Epoch, a.Epoch) })
-	r.held = held[:min(len(held), maxHeld)]
+	r.held, r.opener = held[:min(len(held), maxHeld)], nil
 	r.cfg.Host.Save(wire.Encode(stored{Version: storedVersion, Held: r.held}))
 	for _, peer := range r.cfg.Host.Onward(from) {
 		if peer != from && epoch == r.epoch() {
@@ -165,9 +175,17 @@ func (r *Ring) take(from wire.Key, s Secret) bool {
 	return true
 }
 
-// Give sends the newest secret to a member. It is the only place where one leaves.
-func (r *Ring) Give(to wire.Key) {
-	if len(r.held) > 0 && r.cfg.Host.Member(to) {
+// Give sends the newest secret to a member.
+func (r *Ring) Give(to wire.Key) { r.give(to, nil) }
+
+// give is the only place where a secret leaves.
+func (r *Ring) give(to wire.Key, replyTo *reply.Key) {
+	switch allowed := len(r.held) > 0 && r.cfg.Host.Member(to); {
+	case allowed && replyTo != nil:
+		if sealed, err := replyTo.Seal(r.held[0].Secret[:], r.cfg.Rand); err == nil { // or else it is asked for again
+			r.cfg.Host.Send(to, Message{Sealed: sealed})
+		}
+	case allowed && !r.cfg.Host.Exposed(to):
 		r.cfg.Host.Send(to, Message{Give: &r.held[0].Secret})
 	}
 }
@@ -175,7 +193,12 @@ func (r *Ring) Give(to wire.Key) {
 // Receive handles a message from a peer.
 func (r *Ring) Receive(from wire.Key, m Message) {
 	if m.Want != 0 && m.Want <= r.epoch() {
-		r.Give(from)
+		r.give(from, m.ReplyTo)
+	}
+	if m.Sealed != nil && r.opener != nil {
+		if s, ok := r.opener.Open(m.Sealed); ok && len(s) == len(Secret{}) {
+			m.Give = (*Secret)(s)
+		}
 	}
 	if m.Give != nil && !r.take(from, *m.Give) {
 		if len(r.early) == maxEarly {
@@ -187,7 +210,19 @@ func (r *Ring) Receive(from wire.Key, m Message) {
 
 func (r *Ring) lacks() bool { return r.epoch() < r.latest().Epoch }
 
-func (r *Ring) ask(peer wire.Key) { r.cfg.Host.Send(peer, Message{Want: r.epoch() + 1}) }
+func (r *Ring) ask(peer wire.Key) {
+	m := Message{Want: r.epoch() + 1}
+	if r.cfg.Host.Exposed(peer) {
+		if r.opener == nil {
+			r.opener, _ = reply.NewOpener(r.cfg.Rand) // with none, it asks later
+		}
+		if r.opener == nil {
+			return
+		}
+		m.ReplyTo = r.opener.Key()
+	}
+	r.cfg.Host.Send(peer, m)
+}
 
 // LinkUp asks a new neighbour for a secret that is missing.
 func (r *Ring) LinkUp(peer wire.Key) {

@@ -1,7 +1,9 @@
 package secret
 
 import (
+	"bytes"
 	"crypto/hpke"
+	"crypto/rand"
 	"errors"
 	"testing"
 
@@ -80,6 +82,7 @@ type oneMember struct {
 }
 
 func (*oneMember) Member(key wire.Key) bool      { return key == wire.Key{} }
+func (*oneMember) Exposed(wire.Key) bool         { return false }
 func (*oneMember) Onward(wire.Key) []wire.Key    { return nil }
 func (*oneMember) Save([]byte)                   {}
 func (h *oneMember) Send(to wire.Key, _ Message) { h.given = append(h.given, to) }
@@ -106,5 +109,38 @@ func TestABoxMustHoldTheSecretThatItCommitsTo(t *testing.T) {
 	e.Boxes[0].Sealed = [80]byte(sealed)
 	if _, err := e.Open(wire.Scope{}, public[0], private[0].Exchange()); !errors.Is(err, ErrUnopenable) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// An unlinked is a Host that records what it sends by no link.
+type unlinked struct {
+	oneMember
+	sent []Message
+}
+
+func (*unlinked) Exposed(wire.Key) bool        { return true }
+func (h *unlinked) Send(_ wire.Key, m Message) { h.sent = append(h.sent, m) }
+
+func TestARecordingOfDatagramsGivesNoSecret(t *testing.T) {
+	s, peer, host := Secret(wire.Digest("test/1", 1)), wire.Key{}, &unlinked{}
+	ring := func() *Ring {
+		r, _ := Open(Config{Host: host, Rand: rand.Reader})
+		r.Update(0, Rotate(nil, Envelope{Commitment: s.Commitment()}))
+		return r
+	}
+	giver, asker, thief := ring(), ring(), ring()
+	giver.Receive(peer, Message{Give: &s})
+	giver.Receive(peer, Message{Want: 1})
+	giver.Give(peer)
+	asker.Ahead(0, peer)
+	giver.Receive(peer, host.sent[0])
+	if asker.Receive(peer, host.sent[len(host.sent)-1]); len(asker.Held()) != 1 || asker.opener != nil {
+		t.Fatalf("the asker holds %d secrets, or has kept its key", len(asker.Held()))
+	}
+	thief.Ahead(0, peer)
+	for _, m := range host.sent {
+		if thief.Receive(peer, m); len(thief.Held()) > 0 || bytes.Contains(wire.Encode(m), s[:]) {
+			t.Fatalf("%+v gives the secret away", m)
+		}
 	}
 }

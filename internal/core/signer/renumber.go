@@ -9,7 +9,7 @@ import (
 )
 
 // endsAPairTooSoon refuses to withdraw a pair's last subnet while it could land ahead of a change that gives it another.
-// A gateway with no subnet loses its standby, and the new subnet would not bring that back.
+// A gateway with no subnet loses its standby, and before format 6 the new subnet would not bring that back.
 func (b *board) endsAPairTooSoon(item Item, q *queue) error {
 	r, c := b.Tip.Roster, item.Change()
 	drops := lists.Filter(r.Forward(&c).Edit, func(e roster.MemberEdit) bool { return len(e.DropRoutes) > 0 && hasStandby(r, e) })
@@ -17,14 +17,14 @@ func (b *board) endsAPairTooSoon(item Item, q *queue) error {
 		return nil
 	}
 	adds := func(e roster.MemberEdit) bool { return len(e.AddRoutes) > 0 }
-	alone, _ := r.Apply(c)
 	for _, other := range q.alongside(item) {
 		if !slices.ContainsFunc(other.Change().Edit, adds) {
 			continue
 		}
 		behind, _ := r.Apply(other.Change(), c)
+		ahead, _ := r.Apply(c, other.Change())
 		for _, e := range drops {
-			if hasStandby(behind, e) && !hasStandby(alone, e) {
+			if hasStandby(behind, e) && !hasStandby(ahead, e) {
 				return fmt.Errorf("%w: %s would lose its standby if this landed before %s gives it another subnet; "+
 					"wait until that is saved, or if that waits behind this, reject this and propose it afresh", roster.ErrOverrules, r.Label(e.Key), other.ID)
 			}

@@ -38,8 +38,8 @@ func TestAPairThatIsRenumberedByTwoChangesKeepsItsStandby(t *testing.T) {
 				removal = first
 			}
 			w.sync(desk)
-			if w.begin(3, w.mesh).Misapplied(w.item(removal)) == nil {
-				t.Errorf("in format %d, %+v: the removal can be approved, and so pass the addition", format, way)
+			if err := w.begin(3, w.mesh).Misapplied(w.item(removal)); (err == nil) != (format >= roster.SubnetFormat) {
+				t.Errorf("in format %d, %+v: approving the removal, which could then pass the addition, gives %v", format, way, err)
 			}
 			w.approve(w.mesh, "", 3, 4, 5, 6, 7)
 			if left := signer.Survey(w.mesh).Waiting; len(left) > 0 { // as the refusal advises

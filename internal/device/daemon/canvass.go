@@ -1,6 +1,9 @@
 package daemon
 
 import (
+	"crypto/rand"
+
+	"qmesh/internal/base/reply"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/canvass"
 	"qmesh/internal/device/sightings"
@@ -8,12 +11,14 @@ import (
 	"qmesh/internal/network/transport"
 )
 
-// A query is what one voucher asks of many devices. Exactly one field is set.
+// A query is what one voucher asks of many devices. Exactly one of the first two fields is set.
 type query struct {
 	// Visits asks for a visits.Statement about a removed key.
 	Visits *wire.Key `cbor:"1,keyasint,omitempty"`
 	// Sightings asks a gateway for a sightings.Page.
 	Sightings *sightings.Request `cbor:"2,keyasint,omitempty"`
+	// ReplyTo may come with Visits, and the statement is then sealed to it.
+	ReplyTo *reply.Key `cbor:"3,keyasint,omitempty"`
 }
 
 // serveGossip shares one channel between canvasses, check-ins and the fleet's pulses.
@@ -43,5 +48,9 @@ func (d *Daemon) answerQuery(body []byte) []byte {
 		return nil
 	}
 	statement, _ := d.tunnel.Visits().About(*q.Visits).Sign(d.scope(), d.id.Key(), *q.Visits) // a key in memory always signs
-	return wire.Encode(statement)
+	if q.ReplyTo == nil {
+		return wire.Encode(statement)
+	}
+	sealed, _ := q.ReplyTo.Seal(wire.Encode(statement), rand.Reader) // which never fails
+	return sealed
 }

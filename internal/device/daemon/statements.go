@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,8 +14,10 @@ import (
 	"sync"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/reply"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/visits"
 )
 
@@ -30,7 +33,15 @@ func (d *Daemon) gatherVisits(ctx context.Context, removed wire.Key) ([]visits.S
 			daemons = append(daemons, m.Key)
 		}
 	}
-	d.canvass.Ask(ctx, wire.Encode(query{Visits: &removed}), daemons, func(device wire.Key, answer []byte) bool {
+	q := query{Visits: &removed}
+	opener, _ := reply.NewOpener(rand.Reader) // which never fails
+	if v.Roster.Format() >= roster.ReplyKeyFormat {
+		q.ReplyTo = opener.Key()
+	}
+	d.canvass.Ask(ctx, wire.Encode(q), daemons, func(device wire.Key, answer []byte) bool {
+		if q.ReplyTo != nil {
+			answer, _ = opener.Open(answer) // nothing is no statement
+		}
 		s, err := wire.Decode[visits.Statement](answer)
 		good := err == nil && s.Device == device && visits.Verify(d.scope(), removed, s) == nil
 		if good {

@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer/safety"
 	"qmesh/internal/core/view"
 )
@@ -222,6 +223,12 @@ func (o *oracle) sent(n *node, s replica.Send) {
 	}
 	if r := m.Seal; r != nil && r.Commit != nil {
 		o.committed(n, r.Commit.Ballot)
+	}
+	if m.Secret != nil && m.Secret.Give != nil && s.Direct && n.view.Roster.Format() >= roster.ReplyKeyFormat {
+		o.w.fail(SecretKept, "%s gives %s a secret in a datagram that a stolen key would open", n.name, o.w.names[s.To])
+	}
+	if m.Secret != nil && m.Secret.Sealed != nil { // which is always the sender's newest
+		m.Secret.Give = new(secret.Secret(n.view.Secrets[0].Key))
 	}
 	if m.Secret != nil && m.Secret.Give != nil && slices.Contains(o.secrets[m.Secret.Give.Commitment()], s.To) {
 		o.w.fail(SecretKept, "%s gives %s the secret of its own removal", n.name, o.w.names[s.To])
