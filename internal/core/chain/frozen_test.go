@@ -66,6 +66,9 @@ func TestTheFrozenHistoryUsesEveryFieldOfFormat4(t *testing.T) {
 	used["Change.Releases"] = (&roster.Change{Releases: []roster.Release{{}}}).NeedsFormat() > 4
 	used["Change.AddHubs"] = (&roster.Change{AddHubs: []roster.Hub{{}}}).NeedsFormat() > 4
 	used["Change.DropHubs"] = (&roster.Change{DropHubs: []wire.Key{{}}}).NeedsFormat() > 4
+	used["Rule.Pattern"] = (&roster.Change{Networks: []roster.NetworkEdit{{Allow: []roster.Rule{{Pattern: "*"}}}}}).NeedsFormat() > 4
+	used["Rule.Among"] = (&roster.Change{Networks: []roster.NetworkEdit{{Allow: []roster.Rule{{Among: []string{"a"}}}}}}).NeedsFormat() > 4
+	used["Delegation.RemoveOnly"] = (&roster.Change{Delegate: &roster.Delegation{RemoveOnly: true}}).NeedsFormat() > 4
 	for field, ok := range used {
 		if !ok {
 			t.Errorf("%s is not in the history: a new field needs a new format, with a history of its own", field)

@@ -55,12 +55,12 @@ func NewExaminer(r *roster.Roster) *Examiner {
 
 // Test returns a flow that shows an assertion to be false, in words, or "" if it holds.
 func (x *Examiner) Test(a Assertion, now time.Time) (counterexample string, _ error) {
-	if why := x.Unmatched("", a.Flows); why != "" {
+	if why := cmp.Or(x.Unmatched("", a.Flows), x.unmatchedAmong("", a.destination(), "destination")); why != "" {
 		return why + ", so it tests nothing", nil
 	}
 	v := &view.View{Roster: x.r, Origin: cmp.Or(a.At, now).UnixMilli()}
-	sources, tested := x.ends(a.Flows.From, a.Flows.Except), false
-	for _, to := range x.ends(a.Flows.To, nil) {
+	sources, tested := x.ends(&a.Flows), false
+	for _, to := range x.ends(a.destination()) {
 		services := x.services(&a.Flows, to)
 		for _, from := range x.worthTrying(a, sources, to, services) {
 			if x.trials > maxTrials {
@@ -112,9 +112,9 @@ func (x *Examiner) try(v *view.View, allow bool, from, to End, services []Servic
 	return ""
 }
 
-// ends returns what a side matches. Of members that are alike it keeps two, so that there is a flow between them.
-func (x *Examiner) ends(s roster.Selector, except []string) (ends []End) {
-	side := fmt.Sprint(s, except)
+// ends returns what a rule's source matches. Of members that are alike it keeps two, so that there is a flow between them.
+func (x *Examiner) ends(rule *roster.Rule) (ends []End) {
+	s, side := rule.From, fmt.Sprint(rule.From, rule.Except, rule.Among)
 	if known, ok := x.sides[side]; ok {
 		return known
 	}
@@ -122,7 +122,7 @@ func (x *Examiner) ends(s roster.Selector, except []string) (ends []End) {
 	seen, candidates := map[string]int{}, x.candidates("", s)
 	x.trials += len(candidates)
 	for _, m := range candidates {
-		if !beyond(except, m) {
+		if !rule.Spans(m) {
 			continue
 		}
 		s := sideFor(s, m)

@@ -15,7 +15,7 @@ import (
 
 var (
 	someTargets  = []string{"any", "any", "tag:clinician", "device:phone", "192.168.7.0/29", "192.168.7.2/31", "192.168.7.0/30", "192.168.7.4/30"}
-	someSources  = append([]string{"network:*", "network:*", "network:south", "network:*,except:north", "network:*,except:south", "network:*,192.168.7.1"}, someTargets...)
+	someSources  = append([]string{"network:*", "network:*", "network:south", "network:*,except:north", "network:*,except:south", "network:*,192.168.7.1", "network:s*", "network:*th,except:south"}, someTargets...)
 	someServices = []string{"any", "tcp", "udp", "icmp", "2", "tcp/2", "tcp/1-3", "tcp/4-65535", "tcp/2-5", "udp/3"}
 	someTimes    = []string{"", "", "", twoHours, " until 2027-03-01T14:00Z", " from 2027-03-01T14:00Z"}
 )
@@ -67,7 +67,7 @@ func TestAnAssertionHoldsExactlyIfItDoesForEveryFlow(t *testing.T) {
 			}
 			verdicts := map[bool]bool{}
 			everyFlow(s.view.Roster, func(from, to End, service Service) {
-				if serves(&a.Flows, service) && selects(&a.Flows.From, "", from) && selects(&a.Flows.To, "", to) && beyond(a.Flows.Except, from.Member) {
+				if serves(&a.Flows, service) && selects(&a.Flows.From, "", from) && selects(&a.Flows.To, "", to) && a.Flows.Spans(from.Member) {
 					_, allowed := Allows(&s.view, s.now, from, to, service)
 					verdicts[allowed] = true
 				}

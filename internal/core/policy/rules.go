@@ -86,7 +86,7 @@ func findGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool) (
 		}
 		for i := range network.Rules {
 			rule := &network.Rules[i]
-			if wanted(rule) && selects(&rule.From, name, from) && selects(&rule.To, name, to) && beyond(rule.Except, from.Member) {
+			if wanted(rule) && selects(&rule.From, name, from) && selects(&rule.To, name, to) && rule.Spans(from.Member) {
 				return Grant{Network: name, Rule: i + 1, Timed: rule.Timed()}, true
 			}
 		}
@@ -111,12 +111,7 @@ func Selects(s roster.Selector, network string, m *roster.Member) bool {
 
 // LetsIn is Selects for a rule's source.
 func LetsIn(rule *roster.Rule, network string, m *roster.Member) bool {
-	return Selects(rule.From, network, m) && beyond(rule.Except, m)
-}
-
-// beyond reports whether a member is in any network but some.
-func beyond(except []string, m *roster.Member) bool {
-	return len(except) == 0 || slices.ContainsFunc(m.Networks, func(name string) bool { return !slices.Contains(except, name) })
+	return Selects(rule.From, network, m) && rule.Spans(m)
 }
 
 func selects(s *roster.Selector, network string, e End) bool {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -22,7 +23,7 @@ const maxRuleText = 8192
 var protoNames = map[uint8]string{0: "any", ICMP: "icmp", TCP: "tcp", UDP: "udp"}
 
 // ParseRule reads "FROM -> TO SERVICE [from WHEN] [until WHEN]". FROM and TO are "any", or conditions
-// joined by commas that must all hold: network:NAME, or network:* with any except:NAME, tag:NAME, device:NAME and
+// joined by commas that must all hold: network:NAME, or network:* or network:PATTERN with any except:NAME, tag:NAME, device:NAME and
 // a routed subnet or address. SERVICE is any, icmp, tcp, udp or a protocol
 // number, and tcp and udp may add /PORT,FIRST-LAST.
 func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
@@ -35,14 +36,14 @@ func ParseRuleWith(r *roster.Roster, text string, times TimeReader) (roster.Rule
 	if len(words) < 4 || words[1] != "->" {
 		return roster.Rule{}, fmt.Errorf("cannot read rule %.80q: write it like %q", text, RuleExample)
 	}
-	from, except, errFrom := parseSelector(r, words[0])
-	to, exceptTo, errTo := parseSelector(r, words[2])
+	rule, errFrom := parseSelector(r, words[0])
+	to, errTo := parseSelector(r, words[2])
 	proto, ports, errService := parseService(words[3])
 	starts, ends, errTimes := parseTimes(words[4:], times)
-	if to.Network != "" || to.AnyNetwork || exceptTo != nil {
+	if to.From.Network != "" || to.From.AnyNetwork || to.Except != nil {
 		errTo = errors.New("the destination is always in the rule's own network, so it takes no network")
 	}
-	rule := roster.Rule{From: from, To: to, Proto: proto, Ports: ports, Starts: starts, Ends: ends, Except: except}
+	rule.To, rule.Proto, rule.Ports, rule.Starts, rule.Ends = to.From, proto, ports, starts, ends
 	if err := cmp.Or(errFrom, errTo, errService, errTimes, rule.Check()); err != nil {
 		return roster.Rule{}, fmt.Errorf("rule %.80q: %w", text, err)
 	}
@@ -61,22 +62,27 @@ func ruleWords(text string) []string {
 	return strings.Fields(strings.ReplaceAll(spaced, ", ", ","))
 }
 
-func parseSelector(r *roster.Roster, text string) (s roster.Selector, except []string, err error) {
+// parseSelector returns one side as the source of a rule that says nothing else.
+func parseSelector(r *roster.Roster, text string) (side roster.Rule, err error) {
 	if text == "any" {
-		return s, nil, nil
+		return side, nil
 	}
-	seen := map[string]bool{}
+	s, seen := &side.From, map[string]bool{}
 	for part := range strings.SplitSeq(text, ",") {
 		kind, name, _ := strings.Cut(part, ":")
 		switch kind {
 		case "network":
-			if s.AnyNetwork = name == "*"; !s.AnyNetwork {
+			if s.AnyNetwork = roster.IsPattern(name); !s.AnyNetwork {
 				s.Network, err = name, roster.CheckName(name)
+			} else if name != roster.AnySource {
+				side.Pattern = name
 			}
 		case "except":
-			except, err = append(except, name), roster.CheckName(name)
+			side.Except, err = append(side.Except, name), roster.CheckName(name)
 		case "tag":
-			s.Tag, err = name, roster.CheckName(name)
+			if s.Tag, err = name, roster.CheckName(name); roster.IsPattern(name) {
+				err = errors.New("only networks take patterns, since a later tag could match one: write a rule for each tag")
+			}
 		case "device":
 			s.Device, err = parseDevice(r, name)
 		default:
@@ -87,15 +93,39 @@ func parseSelector(r *roster.Roster, text string) (s roster.Selector, except []s
 			}
 		}
 		if err != nil {
-			return s, nil, err
+			return side, err
 		}
 		if seen[kind] && kind != "except" {
-			return s, nil, fmt.Errorf("more than one %s on one side: write a rule for each", kind)
+			return side, fmt.Errorf("more than one %s on one side: write a rule for each", kind)
 		}
 		seen[kind] = true
 	}
-	slices.Sort(except)
-	return s, slices.Compact(except), nil
+	slices.Sort(side.Except)
+	if side.Except = slices.Compact(side.Except); side.Pattern != "" {
+		return expand(r, side)
+	}
+	return side, nil
+}
+
+// expand lists the networks that a side's pattern matches, less those that it leaves out.
+func expand(r *roster.Roster, side roster.Rule) (roster.Rule, error) {
+	all, err := r.Matching(side.Pattern)
+	if stray := lists.Without(side.Except, all); err == nil && len(stray) > 0 {
+		err = fmt.Errorf("%s is not among the networks that %s matches", stray[0], side.Pattern)
+	}
+	if side.Among, side.Except = lists.Without(all, side.Except), nil; err == nil && len(side.Among) == 0 {
+		err = fmt.Errorf("every network that %s matches is left out", side.Pattern)
+	}
+	return side, err
+}
+
+// LeftOut returns the networks that a rule leaves out. With a pattern, those are all that match it and that it does not list, such as later ones.
+func LeftOut(r *roster.Roster, rule roster.Rule) []string {
+	if rule.Pattern == "" {
+		return rule.Except
+	}
+	all, _ := r.Matching(rule.Pattern) // with none, none is left out
+	return lists.Without(all, rule.Among)
 }
 
 // parseDevice takes a member's name, or the start of any device's key. A device chooses its own name, so a key comes first.
@@ -172,7 +202,7 @@ func FormatRule(r *roster.Roster, rule roster.Rule) string {
 		separator = ","
 	}
 	times := formatTime("from", rule.Starts) + formatTime("until", rule.Ends)
-	return formatSelector(r, rule.From, rule.Except...) + " -> " + formatSelector(r, rule.To) + " " + service + times
+	return formatSelector(r, rule) + " -> " + formatSelector(r, roster.Rule{From: rule.To}) + " " + service + times
 }
 
 func protoName(proto uint8) string {
@@ -189,15 +219,17 @@ func (s Service) String() string {
 	return fmt.Sprintf("%s/%d", protoName(s.Proto), s.Port)
 }
 
-func formatSelector(r *roster.Roster, s roster.Selector, except ...string) string {
+// formatSelector writes a rule's source.
+func formatSelector(r *roster.Roster, side roster.Rule) string {
 	var parts []string
+	s := side.From
 	if s.Network != "" {
 		parts = append(parts, "network:"+s.Network)
 	}
 	if s.AnyNetwork {
-		parts = append(parts, "network:*")
+		parts = append(parts, "network:"+cmp.Or(side.Pattern, roster.AnySource))
 	}
-	for _, name := range except {
+	for _, name := range LeftOut(r, side) {
 		parts = append(parts, "except:"+name)
 	}
 	if s.Tag != "" {

@@ -52,12 +52,16 @@ func (c *Census) candidates(network string, s roster.Selector) []*roster.Member 
 
 // Unmatched says why a rule of a network matches no traffic, or returns "" if each of its sides matches something.
 func (c *Census) Unmatched(network string, rule roster.Rule) string {
-	why := cmp.Or(c.unmatchedSide(network, rule.From), c.unmatchedSide(network, rule.To))
-	letIn := func(m *roster.Member) bool { return LetsIn(&rule, network, m) }
-	if why == "" && len(rule.Except) > 0 && !slices.ContainsFunc(c.candidates(network, rule.From), letIn) {
-		return "every source is in a network that is left out"
+	return cmp.Or(c.unmatchedSide(network, rule.From), c.unmatchedSide(network, rule.To), c.unmatchedAmong(network, &rule, "source"))
+}
+
+// unmatchedAmong says if a rule's list of networks leaves out all that its source matches.
+func (c *Census) unmatchedAmong(network string, rule *roster.Rule, side string) string {
+	letIn := func(m *roster.Member) bool { return LetsIn(rule, network, m) }
+	if len(rule.Except)+len(rule.Among) > 0 && !slices.ContainsFunc(c.candidates(network, rule.From), letIn) {
+		return "every " + side + " is in a network that is left out"
 	}
-	return why
+	return ""
 }
 
 // UnmatchedTag is Unmatched for a tag by itself.
@@ -82,11 +86,11 @@ func (c *Census) unmatchedSide(network string, s roster.Selector) string {
 	case s.Subnet.IsValid() && !matches(roster.Selector{AnyNetwork: true, Subnet: s.Subnet}):
 		return "no device routes " + s.Subnet.String()
 	case s.AnyNetwork:
-		return "nothing in any network is " + formatSelector(r, s)
+		return "nothing in any network is " + formatSelector(r, roster.Rule{From: s})
 	}
 	network, s.Network = cmp.Or(s.Network, network), ""
 	if s == (roster.Selector{}) {
 		return network + " has no members"
 	}
-	return fmt.Sprintf("nothing in %s is %s", network, formatSelector(r, s))
+	return fmt.Sprintf("nothing in %s is %s", network, formatSelector(r, roster.Rule{From: s}))
 }

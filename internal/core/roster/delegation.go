@@ -31,6 +31,9 @@ type Delegation struct {
 	// ID is that of the change which granted it, and Spent has a bit for each use. Apply sets both.
 	ID    wire.Hash `cbor:"7,keyasint,omitzero"`
 	Spent []byte    `cbor:"8,keyasint,omitempty"`
+
+	// RemoveOnly lets it ask for nothing but removals. It needs format 6.
+	RemoveOnly bool `cbor:"9,keyasint,omitempty" json:",omitempty"`
 }
 
 // Uses is a run of a delegation's uses, which are numbered from 0.

@@ -31,6 +31,7 @@ const ErrOldFormat wire.Refusal = "old-format"
 // Any field with a higher key belongs to a later format.
 var lastKeys = map[reflect.Type][5]int{
 	reflect.TypeFor[Change]():      {16, 60, 70, 123, 141},
+	reflect.TypeFor[Delegation]():  {8, 8, 8, 8, 8}, // of which Change has one from format 4 on
 	reflect.TypeFor[NetworkEdit](): {3, 8, 8, 8, 8},
 	reflect.TypeFor[Member]():      {8, 8, 9, 12, 12},
 	reflect.TypeFor[MemberEdit]():  {8, 8, 9, 11, 11},

@@ -76,6 +76,9 @@ func eachPair(t *testing.T, format uint64, check func(seed uint64, r *roster.Ros
 	t.Parallel()
 	r := pairedCoop(t, format)
 	pool := parseRules(t, r, append([]string{"network:*,tag:x -> any tcp/22"}, someRules...)...)
+	if format >= 6 {
+		pool = append(pool, parseRules(t, r, "network:[ab] -> any tcp/22", "network:?,except:a -> any tcp/1-200", "network:*,except:b -> any tcp/104")...)
+	}
 	for seed := range max(*races/2, 500) {
 		p := &proposer{Rand: rand.New(rand.NewPCG(seed, 1)), pool: pool, replaced: map[string]bool{}}
 		r := inTurn(r, roster.Change{Networks: []roster.NetworkEdit{p.rules(r)}})

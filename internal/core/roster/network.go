@@ -38,6 +38,10 @@ type Rule struct {
 	Ends   Expiry `cbor:"6,keyasint,omitempty" json:",omitempty"`
 	// Except leaves networks out of From's AnyNetwork. A member of one still matches through any other that it is in.
 	Except []string `cbor:"7,keyasint,omitempty" json:",omitempty"`
+
+	// Among narrows From's AnyNetwork to some networks, sorted: those that Pattern stood for when the rule was written. These need format 6.
+	Pattern string   `cbor:"8,keyasint,omitempty" json:",omitempty"`
+	Among   []string `cbor:"9,keyasint,omitempty" json:",omitempty"`
 }
 
 // A Selector matches the members that satisfy every field that is set.
@@ -85,7 +89,7 @@ func (r Rule) Check() error {
 			return fmt.Errorf("%w: ports %d-%d run backwards", ErrInvalid, p.First, p.Last)
 		}
 	}
-	return errors.Join(r.From.check(), r.To.check(), r.checkScope())
+	return errors.Join(r.From.check(), r.To.check(), r.checkScope(), r.checkPattern())
 }
 
 func (s Selector) check() error {

@@ -14,6 +14,9 @@ func (r Rule) Equal(o Rule) bool {
 
 // in returns the rule as one of a network, with the network that it lets in spelt out.
 func (r Rule) in(network string) Rule {
+	if len(r.Among) == 1 {
+		r.From.AnyNetwork, r.From.Network, r.Among = false, r.Among[0], nil
+	}
 	if !r.From.AnyNetwork {
 		r.From.Network = cmp.Or(r.From.Network, network)
 	}
@@ -141,12 +144,12 @@ func (e *NetworkEdit) forbids(rule Rule, work *budget) bool {
 		taken = slices.Concat(taken, freely)
 	}
 	return slices.ContainsFunc(taken, func(gone Rule) bool {
-		if work.spend(len(rule.Ports)*len(gone.Ports) + len(rule.Except) + len(gone.Except)) {
+		if work.spend(len(rule.Ports)*len(gone.Ports) + rule.scopeSize() + gone.scopeSize()) {
 			return true
 		}
 		both, ok := rule.in(e.Name).shared(gone.in(e.Name))
 		covers := func(kept Rule) bool {
-			return !work.spend(1+len(both.Ports)*len(kept.Ports)+(1+len(both.Except))*len(kept.Except)) && both.within(kept.in(e.Name))
+			return !work.spend(1+len(both.Ports)*len(kept.Ports)+(1+both.scopeSize())*len(kept.Except)+len(both.Among)) && both.within(kept.in(e.Name))
 		}
 		return ok && !slices.ContainsFunc(e.Keep, covers)
 	})

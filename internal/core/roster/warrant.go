@@ -149,6 +149,9 @@ func (s scope) change(c *Change) error {
 	if !reflect.DeepEqual(&allowed, c) {
 		return errors.New("a delegate only adds, edits and removes devices, and never changes vouchers, rules, admins, settings or delegations")
 	}
+	if s.RemoveOnly && !c.OnlyAsksToRemove() {
+		return fmt.Errorf("%s may only remove devices", s.Name)
+	}
 	if keys := c.Subjects(); len(lists.Set(keys)) < len(keys) {
 		return errors.New("a delegate's change names each device once")
 	}

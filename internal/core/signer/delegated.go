@@ -218,7 +218,11 @@ func (d *describer) delegation(c *roster.Change) {
 		d.say("revoke the delegation to %s key %s", name, d.key(key))
 	}
 	if g := c.Delegate; g != nil {
-		d.say("let %s (key %s) add, edit and remove devices %d times, until %s, with no admin deciding", g.Name, d.key(g.Key), g.Uses, g.Expires)
+		power := "add, edit and remove"
+		if g.RemoveOnly {
+			power = "only remove"
+		}
+		d.say("let %s (key %s) %s devices %d times, until %s, with no admin deciding", g.Name, d.key(g.Key), power, g.Uses, g.Expires)
 		d.say("limit %s to the tags %s", g.Name, list(g.Tags))
 		d.say("limit %s to the networks %s", g.Name, list(g.Networks))
 	}

@@ -115,7 +115,7 @@ func (p *previewer) networks(edits []roster.NetworkEdit) {
 
 // leftOut names the members of the networks that a new rule leaves out, whom it lets in all the same.
 func (p *previewer) leftOut(network string, rule roster.Rule) {
-	for _, except := range rule.Except {
+	for _, except := range policy.LeftOut(p.after, rule) {
 		var names []string
 		for _, m := range p.census().In(except) {
 			if policy.LetsIn(&rule, network, m) {
@@ -128,6 +128,18 @@ func (p *previewer) leftOut(network string, rule roster.Rule) {
 	}
 }
 
+// pattern says once what a new rule's pattern stands for, however many networks get that rule.
+func (p *previewer) pattern(network string, rule roster.Rule) {
+	line := fmt.Sprintf("network:%s lets in members of these %d networks, and of none that is added later: %s", rule.Pattern, len(rule.Among), lists.Few(rule.Among, previewed))
+	if unknown := lists.Filter(rule.Among, func(name string) bool { _, ok := p.after.Network(name); return !ok }); unknown != nil {
+		line = fmt.Sprintf("WARNING: network:%s also lets in networks that do not exist yet: %s", rule.Pattern, some(unknown))
+	}
+	if !slices.Contains(p.lines, line) {
+		p.say("%s", line)
+	}
+	p.leftOut(network, rule)
+}
+
 func (p *previewer) network(name string) {
 	was, _ := p.before.Network(name)
 	now, _ := p.after.Network(name)
@@ -137,7 +149,7 @@ func (p *previewer) network(name string) {
 		}
 	}
 	for _, rule := range now.Rules {
-		if rule.From.AnyNetwork && len(rule.Except) == 0 && !slices.ContainsFunc(was.Rules, rule.Equal) {
+		if rule.From.AnyNetwork && len(rule.Except)+len(rule.Among) == 0 && !slices.ContainsFunc(was.Rules, rule.Equal) {
 			p.say("network:* lets in members of all %d networks, and of every network that is added later", p.after.NetworkCount())
 			break
 		}
@@ -146,6 +158,9 @@ func (p *previewer) network(name string) {
 		if len(rule.Except) > 0 && !slices.ContainsFunc(was.Rules, rule.Equal) {
 			p.say("network:* lets in members of every network but %s, those that are added later too", list(rule.Except))
 			p.leftOut(name, rule)
+		}
+		if rule.Pattern != "" && !slices.ContainsFunc(was.Rules, rule.Equal) {
+			p.pattern(name, rule)
 		}
 	}
 	if now.Open() || slices.EqualFunc(was.Rules, now.Rules, roster.Rule.Equal) && was.Closed == now.Closed {

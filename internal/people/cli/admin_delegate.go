@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -59,7 +58,8 @@ func (a *app) delegateAddCommand() *cobra.Command {
 		Short: "Propose a delegation, or renew one",
 		Long: `Propose that a key may add, edit and remove devices that have only these tags and
 networks. Each device in a change takes one use. Gateways, vouchers, routes, rules,
-admins and delegations are never within it. It takes the place of any that the key has.`,
+admins and delegations are never within it. It takes the place of any that the key has.
+With --remove-only it can remove such devices, and do nothing else.`,
 		Example: "  qmesh delegate add helpdesk.key.pub --tag staff --network 'clinic-*' --uses 600 --expires 30d --key admin1.key",
 		Args:    operands("FILE.pub"),
 	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
@@ -79,6 +79,7 @@ admins and delegations are never within it. It takes the place of any that the k
 	})
 	cmd.Flags().StringSliceVar(&g.Tags, "tag", nil, "a `TAG` that its devices may have; repeatable")
 	cmd.Flags().StringSliceVar(&networks, "network", nil, "a `NET`work that they may be in, or a pattern of today's such as 'clinic-*'; repeatable")
+	cmd.Flags().BoolVar(&g.RemoveOnly, "remove-only", false, "let it remove devices, and not add, edit or replace any; needs format 6")
 	cmd.Flags().IntVar(&g.Uses, "uses", 0, "let it change a device `N` times in all")
 	cmd.Flags().StringVar(&expires, "expires", "", "end it at `WHEN`: a day such as 2027-03-01, or a time from now such as 30d")
 	for _, flag := range []string{"tag", "network", "uses", "expires"} {
@@ -89,28 +90,25 @@ admins and delegations are never within it. It takes the place of any that the k
 
 func matchNetworks(r *roster.Roster, patterns []string) (names []string, err error) {
 	for _, pattern := range patterns {
-		before := len(names)
-		for _, n := range r.Networks() {
-			if matches, _ := path.Match(pattern, n.Name); matches { // a bad pattern matches none
-				names = append(names, n.Name)
-			}
+		more, err := r.Matching(pattern)
+		if err != nil {
+			return nil, withNext(err, "see 'qmesh rules show'")
 		}
-		if len(names) == before {
-			return nil, withNext(fmt.Errorf("no network matches %.70q", pattern), "see 'qmesh devices'")
-		}
+		names = append(names, more...)
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }
 
 type delegateRow struct {
-	Name     string    `json:"name"`
-	Key      wire.Key  `json:"key"`
-	Tags     []string  `json:"tags"`
-	Networks []string  `json:"networks"`
-	Uses     int       `json:"uses"`
-	Used     int       `json:"used"`
-	Expires  time.Time `json:"expires"`
+	Name       string    `json:"name"`
+	Key        wire.Key  `json:"key"`
+	Tags       []string  `json:"tags"`
+	Networks   []string  `json:"networks"`
+	Uses       int       `json:"uses"`
+	Used       int       `json:"used"`
+	Expires    time.Time `json:"expires"`
+	RemoveOnly bool      `json:"remove_only,omitempty"`
 }
 
 func (a *app) delegateListCommand() *cobra.Command {
@@ -127,12 +125,16 @@ func (a *app) delegateListCommand() *cobra.Command {
 			}
 			rows := []delegateRow{}
 			for _, g := range l.Roster().Delegations() {
-				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.NextUse(requests.Taken...), g.Expires.Time()})
+				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.NextUse(requests.Taken...), g.Expires.Time(), g.RemoveOnly})
 			}
 			return report(a, rows, func() {
-				t := newTable(a.Stdout, "NAME", "KEY", "USED", "EXPIRES", "TAGS", "NETWORKS")
+				t := newTable(a.Stdout, "NAME", "KEY", "USED", "EXPIRES", "TAGS", "NETWORKS", "MAY")
 				for _, g := range rows {
-					t.row(g.Name, g.Key.Short(), fmt.Sprintf("%d of %d", g.Used, g.Uses), g.Expires.Local().Format(minute), someOf(g.Tags, 5), someOf(g.Networks, 3))
+					may := "add, edit, remove"
+					if g.RemoveOnly {
+						may = "remove"
+					}
+					t.row(g.Name, g.Key.Short(), fmt.Sprintf("%d of %d", g.Used, g.Uses), g.Expires.Local().Format(minute), someOf(g.Tags, 5), someOf(g.Networks, 3), may)
 				}
 				t.flush()
 			})

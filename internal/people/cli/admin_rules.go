@@ -18,8 +18,8 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// A rulesEdit returns a network's new rules, given its present ones.
-type rulesEdit func(r *roster.Roster, old []roster.Rule, args []string) ([]roster.Rule, error)
+// A rulesEdit returns a network's new rules.
+type rulesEdit func(r *roster.Roster, network roster.Network, args []string) ([]roster.Rule, error)
 
 func (a *app) rulesCommand() *cobra.Command {
 	member := func(use, short, example string, edit rulesEdit) *cobra.Command {
@@ -39,7 +39,9 @@ Once it has rules, only what they allow gets in, and replies get out.
 A rule is "FROM -> TO SERVICE", such as `+quoted+`.
 FROM and TO are "any", or conditions joined by commas: tag:NAME, device:NAME, a
 routed subnet, and in FROM network:NAME, or network:* for every network, less any
-except:NAME. SERVICE is any, icmp, tcp or udp, and tcp and udp may add ports.
+except:NAME. A pattern such as 'clinic-*' stands for the networks that match it today,
+in network:PATTERN or as the NETWORK that gets a rule.
+SERVICE is any, icmp, tcp or udp, and tcp and udp may add ports.
 A rule may end with "from WHEN" and "until WHEN". WHEN is a time such as
 2027-03-01T18:00Z, or outside a file also a local time or one from now, such as 2h.
 Check a flow with "qmesh why".`,
@@ -48,37 +50,56 @@ Check a flow with "qmesh why".`,
 		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, removeRules),
 		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules()),
 		member("clear NETWORK", "Propose that a network's members reach each other freely", "",
-			func(*roster.Roster, []roster.Rule, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
+			func(*roster.Roster, roster.Network, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
 }
 
-func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, args []string) (c roster.Change, err error) {
-	network, err := findNetwork(r, args[0])
+// rulesChange edits each network that a name or a pattern stands for.
+func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, args []string) (c roster.Change, _ error) {
+	names, err := matchNetworks(r, args[:1])
 	if err != nil {
 		return c, err
 	}
-	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
-	if err != nil {
-		return c, err
+	if verb == "remove" {
+		if names, err = holders(r, names, args[1:]); err != nil {
+			return c, err
+		}
 	}
-	if len(rules)+len(network.Rules) == 0 && verb == "set" {
-		return c, fmt.Errorf("neither %s nor %s has a rule, so this would change nothing", args[1], network.Name)
+	var changes bool
+	for _, name := range names {
+		network, _ := r.Network(name)
+		rules, err := editedRules(r, network, verb, edit, args[1:])
+		if err != nil {
+			return c, err
+		}
+		differs := network.Edit(rules, false)
+		same := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
+		if changes = changes || !same; !same || len(names) == 1 {
+			c.Networks = append(c.Networks, network.Edit(rules, verb == "set"))
+		}
 	}
-	if len(rules) == 0 && verb != "clear" {
-		return c, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
-			"run 'qmesh rules clear %s' if you mean that", network.Name)
-	}
-	if verb == "add" && network.Open() && lists.Every(rules, func(rule roster.Rule) bool { return isAVisit(network.Name, rule) }) {
-		return c, errVisitCloses(r, network.Name)
-	}
-	c.Networks = []roster.NetworkEdit{network.Edit(rules, verb == "set")}
-	// These sign the whole list, or its difference from a list that a rejection could still take away.
-	whole := verb == "set" || verb == "clear"
-	differs := network.Edit(rules, false)
-	same := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
-	if whole && !same {
+	switch {
+	case c.Networks == nil:
+		return c, fmt.Errorf("every network that %s matches is like that already, so this would change nothing", args[0])
+	case changes && (verb == "set" || verb == "clear"): // these sign the whole list, or its difference from a list that a rejection could still take away
 		return c, s.checkOtherRules(c)
 	}
 	return c, nil
+}
+
+func editedRules(r *roster.Roster, network roster.Network, verb string, edit rulesEdit, args []string) ([]roster.Rule, error) {
+	rules, err := edit(r, network, args)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(rules)+len(network.Rules) == 0 && verb == "set":
+		return nil, fmt.Errorf("neither %s nor %s has a rule, so this would change nothing", args[0], network.Name)
+	case len(rules) == 0 && verb != "clear":
+		return nil, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
+			"run 'qmesh rules clear %s' if you mean that", network.Name)
+	case verb == "add" && network.Open() && lists.Every(rules, func(rule roster.Rule) bool { return isAVisit(network.Name, rule) }):
+		return nil, errVisitCloses(r, network.Name)
+	}
+	return rules, nil
 }
 
 // isAVisit reports whether a rule lets outsiders into a network for a time.
@@ -142,25 +163,60 @@ func typedTime(now time.Time) policy.TimeReader {
 	}
 }
 
-func addRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roster.Rule, error) {
-	list, times := policyfile.NewRuleList(r, rules), typedTime(time.Now())
-	list.Rules = rules
+func addRules(r *roster.Roster, network roster.Network, texts []string) ([]roster.Rule, error) {
+	list, times := policyfile.NewRuleList(r, network.Rules), typedTime(time.Now())
+	list.Rules = slices.Clone(network.Rules)
 	for _, text := range texts {
 		if err := list.Add(text, times); err != nil {
 			return nil, withNext(err, "see 'qmesh rules --help'")
 		}
 	}
-	return list.Rules, nil
+	added := list.Rules[len(network.Rules):]
+	outgrown := func(rule roster.Rule) bool {
+		return slices.ContainsFunc(added, func(wider roster.Rule) bool { return standsFor(wider, rule) })
+	}
+	return append(slices.DeleteFunc(slices.Clone(network.Rules), outgrown), added...), nil
 }
 
-func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roster.Rule, error) {
-	list := policyfile.NewRuleList(r, rules)
+// standsFor reports whether a typed rule is another, or is that one with a pattern that matches more networks by now.
+func standsFor(typed, rule roster.Rule) bool {
+	if len(lists.Without(rule.Among, typed.Among)) == 0 {
+		rule.Among = typed.Among
+	}
+	return rule.Equal(typed)
+}
+
+// meant returns the test for a network's rules that a text names.
+func meant(r *roster.Roster, network roster.Network, text string) (is func(roster.Rule) bool, _ error) {
+	typed, err := policyfile.NewRuleList(r, network.Rules).Parse(text, typedTime(time.Now()))
+	return func(rule roster.Rule) bool { return err == nil && standsFor(typed, rule) }, err
+}
+
+// holders returns those of some networks that have any of some rules. Each rule must be somewhere.
+func holders(r *roster.Roster, names, texts []string) ([]string, error) {
+	holds := map[string]bool{}
 	for _, text := range texts {
-		rule, err := list.Parse(text, typedTime(time.Now()))
-		if err != nil || !slices.ContainsFunc(rules, rule.Equal) {
-			return nil, withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), err), "see 'qmesh rules show'")
+		var found bool
+		var unread error
+		for _, name := range names {
+			network, _ := r.Network(name)
+			is, err := meant(r, network, text)
+			if unread = err; slices.ContainsFunc(network.Rules, is) {
+				found, holds[name] = true, true
+			}
 		}
-		rules = slices.DeleteFunc(rules, rule.Equal) // a promotion can make two rules alike
+		if !found {
+			return nil, withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), unread), "see 'qmesh rules show'")
+		}
+	}
+	return lists.Filter(names, func(name string) bool { return holds[name] }), nil
+}
+
+func removeRules(r *roster.Roster, network roster.Network, texts []string) ([]roster.Rule, error) {
+	rules := slices.Clone(network.Rules)
+	for _, text := range texts {
+		is, _ := meant(r, network, text)     // holders has read it
+		rules = slices.DeleteFunc(rules, is) // a promotion can make two rules alike
 	}
 	return rules, nil
 }
@@ -171,7 +227,7 @@ const everyNetwork = "# the rules of every network"
 // readRules reads its file once, since that may be a pipe.
 func (a *app) readRules() rulesEdit {
 	var read func() (string, error)
-	return func(r *roster.Roster, present []roster.Rule, args []string) (rules []roster.Rule, err error) {
+	return func(r *roster.Roster, network roster.Network, args []string) (rules []roster.Rule, err error) {
 		if read == nil {
 			read = sync.OnceValues(func() (string, error) { return a.readText(args[0]) })
 		}
@@ -182,7 +238,7 @@ func (a *app) readRules() rulesEdit {
 		if strings.Contains(text, everyNetwork) {
 			return nil, withNext(fmt.Errorf("%s holds the rules of every network", args[0]), "save one network's with 'qmesh rules show NETWORK'")
 		}
-		list := policyfile.NewRuleList(r, present)
+		list := policyfile.NewRuleList(r, network.Rules)
 		for number, line := range policyfile.Lines(text) {
 			if err := list.Add(line, policy.FixedTime); err != nil {
 				return nil, withNext(fmt.Errorf("%s: line %d: %w", args[0], number, err), "see 'qmesh rules --help'")

@@ -2,7 +2,9 @@
 //
 //	network hq
 //	  network:*,except:vendors -> tag:records tcp/443
-//	network clinic-a
+//	network clinic-*
+//	  network:hq,tag:it -> any tcp/22
+//	network vendors
 //	  open
 //	deny network:vendors -> tag:records any
 package policyfile
@@ -58,16 +60,26 @@ type parser struct {
 	File
 	r     *roster.Roster
 	rules int
-	// headed gives the line on which each network begins.
+	// headed gives the line on which each name or pattern has its section.
 	headed map[string]int
-	// section is the network in hand, or nil, and open says that it has been called so.
-	section *RuleList
-	open    bool
+	// named holds every network so far, and section those that the heading in hand stands for. filled says that it has a line under it.
+	named   map[string]*listing
+	section []*listing
+	heading string
+	filled  bool
+}
+
+// A listing is what all the sections for one network say.
+type listing struct {
+	*RuleList
+	name string
+	// called is "open", "closed" or empty.
+	called string
 }
 
 // Parse reads a file that is meant for r.
 func Parse(r *roster.Roster, text string) (*File, error) {
-	p := parser{r: r, headed: map[string]int{}}
+	p := parser{r: r, headed: map[string]int{}, named: map[string]*listing{}}
 	for number, line := range Lines(text) {
 		if err := p.read(number, line); err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
@@ -75,6 +87,9 @@ func Parse(r *roster.Roster, text string) (*File, error) {
 	}
 	if p.section == nil {
 		return nil, errors.New("it names no network; start from what 'qmesh policy show' prints")
+	}
+	for i, n := range p.Networks {
+		p.Networks[i].Rules, p.Networks[i].Closed = p.named[n.Name].Rules, p.named[n.Name].called == "closed"
 	}
 	return &p.File, p.endSection()
 }
@@ -93,46 +108,60 @@ func (p *parser) read(number int, line string) error {
 		return checkNetworks(p.r, a.Flows)
 	case p.section == nil:
 		return fmt.Errorf("%.80q comes before any 'network NAME' line", line)
-	case p.open, p.last().Closed:
-		return fmt.Errorf("%s is called open or closed above, so it takes no rules", p.last().Name)
-	case rest == "" && (word == "open" || word == "closed"):
-		if p.open, p.last().Closed = word == "open", word == "closed"; len(p.section.Rules) > 0 {
-			return fmt.Errorf("%s has rules above, so it is not %s", p.last().Name, word)
-		}
-		return nil
 	}
-	if p.rules++; p.rules > maxRules {
+	p.filled = true
+	if p.rules += len(p.section); p.rules > maxRules {
 		return fmt.Errorf("%w: more than %d rules", roster.ErrLimit, maxRules)
 	}
-	return p.section.Add(line, policy.FixedTime)
+	for _, l := range p.section {
+		if err := l.read(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (p *parser) last() *roster.Network { return &p.Networks[len(p.Networks)-1] }
+func (l *listing) read(line string) error {
+	switch word := strings.ToLower(line); {
+	case l.called == word:
+	case l.called != "":
+		return fmt.Errorf("%s is called open or closed above, so it takes no rules", l.name)
+	case word != "open" && word != "closed":
+		return l.Add(line, policy.FixedTime)
+	case len(l.Rules) > 0:
+		return fmt.Errorf("%s has rules above, so it is not %s", l.name, word)
+	default:
+		l.called = word
+	}
+	return nil
+}
 
-func (p *parser) beginSection(number int, name string) error {
+func (p *parser) beginSection(number int, heading string) error {
 	if err := p.endSection(); err != nil {
 		return err
 	}
-	present, ok := p.r.Network(name)
+	names, err := p.r.Matching(heading)
 	switch {
-	case !ok:
-		return noNetwork(name)
-	case p.headed[name] != 0:
-		return fmt.Errorf("%s is on line %d too; give each network once", name, p.headed[name])
+	case err != nil:
+		return err
+	case p.headed[heading] != 0:
+		return fmt.Errorf("%s is on line %d too; give each network once", heading, p.headed[heading])
 	}
-	p.Networks = append(p.Networks, roster.Network{Name: name})
-	p.headed[name], p.section, p.open = number, NewRuleList(p.r, present.Rules), false
+	p.headed[heading], p.heading, p.section, p.filled = number, heading, nil, false
+	for _, name := range names {
+		if p.named[name] == nil {
+			present, _ := p.r.Network(name)
+			p.Networks, p.named[name] = append(p.Networks, roster.Network{Name: name}), &listing{RuleList: NewRuleList(p.r, present.Rules), name: name}
+		}
+		p.section = append(p.section, p.named[name])
+	}
 	return nil
 }
 
 // endSection never takes a network with nothing under it for an open one.
 func (p *parser) endSection() error {
-	if p.section == nil {
-		return nil
-	}
-	n := p.last()
-	if n.Rules = p.section.Rules; n.Open() && !p.open {
-		return fmt.Errorf("%s, on line %d, has no rule; write 'closed' to let nothing in, or 'open' to let its members reach each other freely", n.Name, p.headed[n.Name])
+	if p.section != nil && !p.filled {
+		return fmt.Errorf("%s, on line %d, has no rule; write 'closed' to let nothing in, or 'open' to let its members reach each other freely", p.heading, p.headed[p.heading])
 	}
 	return nil
 }

@@ -49,16 +49,22 @@ func TestABadFileNamesItsFault(t *testing.T) {
 		"# nothing":              "names no network",
 		"any -> any any":         "line 1: \"any -> any any\" comes before",
 		"network clinic-9\nopen": "line 1: no network is called",
-		"network clinic-1\nnetwork clinic-2\nopen":               "clinic-1, on line 1, has no rule",
-		"network clinic-1":                                       "has no rule",
-		"network clinic-1\nopen\nnetwork clinic-1":               "line 3: clinic-1 is on line 1 too",
-		"network clinic-1\nclosed\nany -> any any":               "line 3: clinic-1 is called open or closed",
-		"network clinic-1\r\nany -> any any\r\nopen":             "line 3: clinic-1 has rules above",
-		"network clinic-1 #\rany -> any tcp/0":                   "line 2: rule",
-		"network clinic-1\nnetwork:*,except:clinc-2 -> any any":  "line 2: no network is called \"clinc-2\"",
-		"deny any -> network:clinc-2 any":                        "line 1: no network is called",
-		"deny any -> any any at noon":                            "with its zone",
-		strings.Repeat("deny any -> any any\n", maxAssertions+1): "more than 10000 assertions",
+		"network clinic-1\nnetwork clinic-2\nopen":                   "clinic-1, on line 1, has no rule",
+		"network clinic-1":                                           "has no rule",
+		"network clinic-1\nopen\nnetwork clinic-1":                   "line 3: clinic-1 is on line 1 too",
+		"network clinic-1\nclosed\nany -> any any":                   "line 3: clinic-1 is called open or closed",
+		"network clinic-1\r\nany -> any any\r\nopen":                 "line 3: clinic-1 has rules above",
+		"network clinic-1 #\rany -> any tcp/0":                       "line 2: rule",
+		"network clinic-1\nnetwork:*,except:clinc-2 -> any any":      "line 2: no network is called \"clinc-2\"",
+		"deny any -> network:clinc-2 any":                            "line 1: no network is called",
+		"network vendor-*\nopen":                                     "no network matches",
+		"network clinic-*\nany -> any any\nnetwork clinic-1\nclosed": "line 4: clinic-1 has rules above",
+		"network clinic-1\nopen\nnetwork c*\nany -> any any":         "line 4: clinic-1 is called open or closed",
+		"network clinic-1\nnetwork:c*,except:clinc-2 -> any any":     "clinc-2 is not among",
+		"network clinic-1\ntag:it-* -> any any":                      "only networks take patterns",
+		"network clinic-1\nany -> network:c* any":                    "takes no network",
+		"deny any -> any any at noon":                                "with its zone",
+		strings.Repeat("deny any -> any any\n", maxAssertions+1):     "more than 10000 assertions",
 	} {
 		if _, err := Parse(r, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80q gave %v", text, err)
@@ -192,5 +198,45 @@ func TestManyWideAssertionsFitTheCoop(t *testing.T) {
 	}
 	if failures, err := file.Test(r, today); err != nil || failures != nil {
 		t.Error(failures, err)
+	}
+}
+
+func TestPatternsStandForTheNetworksOfTheDay(t *testing.T) {
+	const file = `network clinic-*
+network:clinic-*,except:clinic-2 -> any tcp/22
+network clinic-1
+any -> any icmp
+allow network:clinic-3 -> network:clinic-* tcp/22
+deny network:clinic-2 -> network:clinic-* any`
+	r := apply(t, clinics(3), roster.Change{Format: 6})
+	r = apply(t, r, propose(t, r, file))
+	r = apply(t, r, roster.Change{Add: []roster.Member{chaintest.Device{Name: "late", Networks: []string{"clinic-4"}}.Member(1)}})
+	if text := shown(r); strings.Count(text, "network:clinic-*,except:clinic-2,except:clinic-4 -> any tcp/22") != 3 || len(propose(t, r, text).Networks) > 0 {
+		t.Errorf("it shows, and then does not read back as it is:\n%s", text)
+	}
+	failures := func() int {
+		f, _ := Parse(r, file+"\nallow network:clinic-4 -> network:clinic-1 tcp/22")
+		found, err := f.Test(r, today)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(found)
+	}
+	if n := failures(); n != 2 {
+		t.Errorf("%d assertions fail, and not the two on the later clinic", n)
+	}
+	if r = apply(t, r, propose(t, r, file)); failures() != 0 {
+		t.Errorf("the file does not take the later clinic in:\n%s", shown(r))
+	}
+}
+
+func BenchmarkAPatternForEveryClinic(b *testing.B) {
+	for _, n := range []int{14, 140, 1400} {
+		r := apply(b, clinics(n), roster.Change{Format: 6})
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			for b.Loop() {
+				apply(b, r, propose(b, r, "network clinic-*\nnetwork:clinic-1? -> any tcp/22"))
+			}
+		})
 	}
 }

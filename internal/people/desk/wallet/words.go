@@ -23,6 +23,8 @@ func title(r *roster.Roster, item signer.Item, c roster.Change) string {
 		return "Change how many admins must approve"
 	case c.Format != 0:
 		return "Switch the network to a newer format"
+	case c.Delegate != nil && c.Delegate.RemoveOnly:
+		return "Let " + c.Delegate.Name + " remove devices without asking you"
 	case c.Delegate != nil:
 		return "Let " + c.Delegate.Name + " change devices without asking you"
 	case len(c.Revoke) > 0:
@@ -68,6 +70,8 @@ func gravity(item signer.Item, c roster.Change) string {
 		return "This changes who decides for every clinic. Approve it only after your IT lead has explained it to you."
 	case c.TouchesAdmins():
 		return "This changes who decides for every clinic. Approve a new admin only after that person has read their key's 12 digits to you."
+	case c.Delegate != nil && c.Delegate.RemoveOnly:
+		return "Whoever has this key can cut devices off for good. Approve it only after your IT lead has read the key's 12 digits to you."
 	case c.Delegate != nil:
 		return "Whoever has this key can let devices in. Approve it only after your IT lead has read the key's 12 digits to you."
 	case touchesVouchers(c), touchesHubs(c), item.Reseat, c.Lease != 0, c.Quarantine != nil, c.Panel != nil, isPardon:
@@ -141,7 +145,7 @@ func how(protocol, ports string) string {
 }
 
 func whom(selector string) string {
-	subject, traits := "devices", ""
+	subject, networks, traits := "devices", "", ""
 	var except []string
 	for part := range strings.SplitSeq(selector, ",") {
 		switch kind, name, _ := strings.Cut(part, ":"); kind {
@@ -150,7 +154,7 @@ func whom(selector string) string {
 		case "device":
 			subject = name
 		case "network":
-			traits += " of " + strings.Replace(name, "*", "every clinic", 1)
+			networks = " of " + clinics(name)
 		case "except":
 			except = append(except, name)
 		case "tag":
@@ -160,7 +164,17 @@ func whom(selector string) string {
 		}
 	}
 	if except != nil {
-		traits = strings.Replace(traits, "every clinic", "every clinic (except "+strings.Join(except, " and ")+")", 1)
+		networks += " (except " + strings.Join(except, " and ") + ")"
 	}
-	return subject + traits
+	return subject + networks + traits
+}
+
+func clinics(network string) string {
+	switch {
+	case network == roster.AnySource:
+		return "every clinic"
+	case roster.IsPattern(network):
+		return "today's clinics with names like " + network
+	}
+	return network
 }

@@ -15,6 +15,7 @@ import (
 func TestEachFormOfRuleIsSpeltOut(t *testing.T) {
 	for rule, want := range map[string]string{
 		"network:*,except:vendors -> tag:records tcp/443":    "from devices of every clinic (except vendors) to devices tagged records, over TCP port 443",
+		"network:c-*,except:c-9,tag:it -> any icmp":          "from devices of today's clinics with names like c-* (except c-9) tagged it to all its devices, by ping",
 		"network:*,except:a,except:b,tag:it -> any udp":      "from devices of every clinic (except a and b) tagged it to all its devices, over UDP, on every port",
 		"device:pc -> 192.168.1.0/24 icmp":                   "from pc to devices with addresses in 192.168.1.0/24, by ping",
 		`record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`: `record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`,
