@@ -52,6 +52,7 @@ func (w *world) storm() {
 		{w.Delegates, 8, w.request},
 		{w.Delegates, 8, w.runAgents},
 		{w.Delegates, 1, w.redelegate},
+		{w.Delegates, 2, w.changeFacts},
 		{w.Stalls, 3, w.stall},
 		{w.Files, 3, w.carryFile},
 		{w.Files, 3, w.replayFile},

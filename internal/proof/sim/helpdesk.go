@@ -39,7 +39,9 @@ func (w *world) delegate() {
 }
 
 func (w *world) redelegate() {
-	w.moveFor(pick(w.rng, grant(), roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}))
+	narrow := grant()
+	narrow.Delegate.RemoveOnly = true
+	w.moveFor(pick(w.rng, grant(), narrow, roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}))
 }
 
 func (w *world) moveFor(c roster.Change) {
@@ -95,6 +97,8 @@ func (a *admin) answered(l *chain.Ledger, answers []signer.Answer) {
 		id, uses := answer.Tally.Change, answer.Change.Uses()
 		if g, ok := l.Roster().Delegation(chaintest.Helpdesk.Public()); !ok || g.ID != uses.Delegation || slices.Contains(w.plans.unwanted, id) {
 			w.fail(Delegated, "%s approves %s, which no delegation allows", a.name, id.Short())
+		} else if g.RemoveOnly && len(answer.Change.Add)+len(answer.Change.Edit) > 0 {
+			w.fail(Delegated, "%s approves %s, though the delegate may only remove", a.name, id.Short())
 		}
 		for i, r := range w.plans.requests {
 			if _, approved := r.Tally.By(a.key()); r.Tally.Change == id {
