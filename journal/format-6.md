@@ -66,6 +66,35 @@ A phone ignores a call that is dated no later than the last one under the same k
 - **Not the log's position,** which a roster does not know. Dating by the present position would also leave a standby that is one entry behind unable to call.
 - **Not in the phone's record.** The era would fall when the newest phone was removed, and a gateway that had lost its saved dates would be ignored for good.
 
+## The list of hubs
+
+Every device fetched and verified every hub's record, which is [what stopped 100,000 from starting](health-system-live.md). The roster now holds each hub's key, endpoints and weight. A listing gives no power, so a wrong one costs only time.
+
+| question | choice | why not the other |
+|---|---|---|
+| Must the log check that a hub is a voucher? | No. The tool does, and devices pass over one that is not. | A listing would then stand or fall by whether a change of vouchers landed first. After a reseat, devices also need a former hub's address to bring it the log. |
+| Does a successor or a promoted standby inherit the listing? | No. The prompt says to list it once it runs. | The new machine may be at another address or behind a firewall, and every device would rank it first for a share of the mesh. |
+| Does the log parse endpoints? | It checks only their number, length and characters. | Every later release would have to parse exactly as this one does, or compute another roster. |
+| Is the weight the hub's own claim? | Only up to 200. A higher one must be typed. | One hub could claim its way to every caller, in a change that lists 140 of them. |
+
+**A wrong guess about crossed changes.** At first a drop overruled any concurrent listing, as for vouchers, and two listings merged like a setting. The property test failed at seed 126. A stale listing that had lost to a drop still lowered the weight of a later, informed listing, but only if it landed first. Now a drop is simply the strictest value of that one setting, and 5,000 seeds give one list in every order.
+
+## Patterns in rules
+
+Letting IT into every clinic took 564 lines of policy, and `network:*` also lets in whatever network is made later. Delegations already had patterns, which the tool expands when they are proposed. Rules now use the same function.
+
+| option | why not |
+|---|---|
+| Match the pattern at the gate | A later network would join a rule by its name alone, and the change that made it would not say so. It would differ from delegations, and merging would have to intersect two patterns. |
+| Have the tool write a rule for each source | It needs no format. But a card would show 140 lines for one idea, a network holds only 1,000 rules, and each new flow tries them in turn. |
+| Store the pattern and the count of networks at the time | It is the smallest. But the roster keeps no order of networks, and two that are made by crossed changes would get their places by chance. |
+| **Store the pattern and its list** | Chosen. The list decides, by a binary search at a flow's first packet. The log refuses a list with a name that the pattern does not match, so the pattern that admins see hides nothing. |
+
+A rule is shown with every network that matches by now and is not listed, after `except:`. So what `rules show` prints reads back as the same rule, and a stale rule cannot pass for a fresh one.
+The networks that get a rule are expanded by the tool alone, in any format. Tags take no patterns, since a tag comes into being with any edit, and a delegate may make those.
+
+**Cost.** A rule from every clinic into every clinic grows as their square: about 0.2 MB at 140, by arithmetic, and past an entry's limit at about 550. `network:*` with a tag stays the way to say that. Reading and applying a file with one pattern on each side took 0.5 ms, 13 ms and 0.6 s for 14, 140 and 1,400 clinics (`BenchmarkAPatternForEveryClinic`, two runs each on a busy machine).
+
 ## Public subnets
 
 The app's list of addresses is fixed, so the log itself now takes no subnet or range outside the private blocks while any phone is enrolled. A tool's check alone missed a phone that was enrolled while the route waited. The cost is that a mesh with phones cannot take on a LAN with public numbers. Listing the whole internet in the settings would allow it, but the gateway would then carry all of a phone's traffic.

@@ -38,3 +38,14 @@ func TestRenumberingAPairKeepsItsStandbyInEveryOrder(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: it passes while the bug shows. A log keeps the rules of its format.
+func TestKnownIssueBeforeFormat6RenumberingAPairKeepsItsStandbyInOneOrderOnly(t *testing.T) {
+	r := pairedCoop(t, roster.MergeFormat)
+	add := editing(r, "first", roster.MemberEdit{AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.2.0/24")}})
+	drop := editing(r, "first", roster.MemberEdit{DropRoutes: pairSubnet})
+	_, addedFirst := inTurn(r, add, drop).Standby(key("first"))
+	if _, droppedFirst := inTurn(r, drop, add).Standby(key("first")); addedFirst == droppedFirst {
+		t.Error("the bug is gone: the order does not matter")
+	}
+}

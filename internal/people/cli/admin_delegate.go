@@ -92,7 +92,7 @@ func matchNetworks(r *roster.Roster, patterns []string) (names []string, err err
 	for _, pattern := range patterns {
 		more, err := r.Matching(pattern)
 		if err != nil {
-			return nil, withNext(err, "see 'qmesh rules show'")
+			return nil, withNext(fmt.Errorf("no network matches %.70q", pattern), "see 'qmesh devices'")
 		}
 		names = append(names, more...)
 	}

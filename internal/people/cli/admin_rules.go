@@ -55,9 +55,9 @@ Check a flow with "qmesh why".`,
 
 // rulesChange edits each network that a name or a pattern stands for.
 func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, args []string) (c roster.Change, _ error) {
-	names, err := matchNetworks(r, args[:1])
+	names, err := r.Matching(args[0])
 	if err != nil {
-		return c, err
+		return c, withNext(err, "see 'qmesh rules show'")
 	}
 	if verb == "remove" {
 		if names, err = holders(r, names, args[1:]); err != nil {
