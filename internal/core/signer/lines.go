@@ -70,8 +70,9 @@ func (o *outlook) grade(n *chain.Node) []int {
 		rank[len(rank)-1] += len(n.IDs)
 		return rank
 	}
-	// One admin must not lead the others to an entry that they cannot sign.
-	lure := n.Header.Opener() && len(n.Votes) == 1 && !o.backs[n]
+	// One admin must not lead the others to an entry that they cannot sign. They would leave a losing change behind anyway.
+	denies := len(n.Header.Drops) > 0 && lists.Every(n.Header.Drops, o.losing)
+	lure := n.Header.Opener() && len(n.Votes) == 1 && !o.backs[n] && !denies
 	standing := 2
 	if o.hopeless(n) {
 		standing = 0

@@ -103,8 +103,25 @@ func (o *outlook) stuck(c *named, place *chain.Node) bool {
 	if slices.Contains(o.repeated, c.public) && o.shutsOutASigner(c, place) {
 		return true
 	}
+	if slices.ContainsFunc(line, o.wouldDeny) {
+		return true
+	}
 	// What is ahead may only be slow, so it gets until the change has its quorum.
 	return o.settled(c) && (!o.backs[line[0]] || o.lacksDenials(line[0]))
+}
+
+// wouldDeny reports whether an entry holds a losing change that this admin has rejected and can deny.
+// A rejection is no denial (A4), so the admin opens a term to give one while it is still there.
+func (s *Session) wouldDeny(n *chain.Node) bool {
+	return slices.ContainsFunc(n.IDs, func(id wire.Hash) bool {
+		return slices.Contains(s.against(n, id), s.rules.Self) && s.losing(id) && s.mayDeny(id) && s.Droppable(n.Judges(), id)
+	})
+}
+
+// losing reports whether a change is undecided, and has at least as many rejecters as backers.
+func (b *board) losing(id wire.Hash) bool {
+	h := b.held[id]
+	return h != nil && !b.settled(h.named) && len(b.Rejecters(h.Change, id)) >= max(len(b.Backers(h.Change, id)), 1)
 }
 
 // frail reports whether a new term would be surer to be saved than an entry. One admin can shut itself out of any, so that does not count.
