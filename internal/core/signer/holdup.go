@@ -12,6 +12,14 @@ import (
 	"qmesh/internal/core/signer/safety"
 )
 
+// SignedBy counts signatures towards a quorum, and never says "4 of 3".
+func SignedBy(signed, needs int) string {
+	if signed > needs {
+		return fmt.Sprintf("signed by more than the %d needed", needs)
+	}
+	return fmt.Sprintf("signed by %d of %d", signed, needs)
+}
+
 // A lack is the votes that an entry needs, in words.
 type lack struct{ clause, advice string }
 

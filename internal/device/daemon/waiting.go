@@ -218,26 +218,28 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 }
 
 func describeWaiting(item signer.Item) string {
-	progress := fmt.Sprintf("signed by %d of %d", len(item.Signed), item.Needs)
+	progress := signer.SignedBy(len(item.Signed), item.Needs)
 	switch o := item.Order; {
 	case item.Seating:
-		progress = fmt.Sprintf("needs no approval, and has %d of %d votes", len(item.Voted), item.Needs)
+		progress = "needs no approval"
 	case item.Ordered() && len(o.Signed) < o.Needs: // a checkpoint bars a key without saying who signed
 		progress = "in force, and waiting to be logged here"
 	case item.Ordered():
 		progress = "in force by the order of " + strings.Join(o.Signed, ", ") + ", and waiting to be logged"
-	case o == nil && item.NeedsOnlyVotes() && item.Or == "":
-		progress += ", and admins must sign once more to put it in the log"
 	case o == nil:
 	case o.Decides:
-		progress = fmt.Sprintf("signed by %d of %d", len(o.Signed), o.Needs)
+		progress = signer.SignedBy(len(o.Signed), o.Needs)
 	case o.Complete:
 		progress += ", and only its removal is in force"
 	}
+	next := "run 'qmesh approve " + item.ID + "'"
 	if item.Or != "" {
-		return fmt.Sprintf("%s: %s, behind an undecided change; see 'qmesh pending %s'", item.Summary, progress, item.ID)
+		next = "see 'qmesh pending " + item.ID + "'"
 	}
-	return fmt.Sprintf("%s: %s; run 'qmesh approve %s'", item.Summary, progress, item.ID)
+	if item.Holdup != "" {
+		next += ". " + item.Holdup
+	}
+	return fmt.Sprintf("%s: %s; %s", item.Summary, progress, next)
 }
 
 func describeRequest(r api.Report) string {

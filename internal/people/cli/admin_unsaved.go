@@ -43,9 +43,9 @@ func (s *sitting) tellUnsaved(d decision) {
 		case o != nil && o.Complete:
 			s.notef("%s: order complete. This device obeys the order, and passes it on.", item.ID)
 		case o != nil:
-			s.notef("%s: order incomplete, signed by %d of %d.", item.ID, len(o.Signed), o.Needs)
+			s.notef("%s: order incomplete, %s.", item.ID, signer.SignedBy(len(o.Signed), o.Needs))
 		default:
-			s.notef("%s: signed by %d of %d.", item.ID, len(item.Signed), item.Needs)
+			s.notef("%s: %s.", item.ID, signer.SignedBy(len(item.Signed), item.Needs))
 		}
 	}
 }

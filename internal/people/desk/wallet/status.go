@@ -69,7 +69,7 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 	case item.Stage == signer.Saved:
 		say("Enough admins have approved it. It takes effect once most of the clinics' gateways can reach each other.")
 	case item.Seating:
-		say("The admins have decided this already. %d of the %d that it needs have signed it into the log.", len(item.Voted), card.Needs)
+		say("The admins have decided this already. %d of the %d that it needs have signed it into the log.", min(len(item.Voted), card.Needs), card.Needs)
 	case len(signers) >= card.Needs && !item.Reseat:
 		say("Approved by %s.", strings.Join(signers, ", "))
 	case len(signers) == 0:
