@@ -200,13 +200,28 @@ func (s *Session) mayDeny(id wire.Hash) bool { return len(s.MayDeny([]wire.Key{s
 // Where it takes a whole quorum to deny a change, the vote of an admin who can deny nothing is of no use.
 func (d *drive) canOpen() bool {
 	p, stuck := d.plan()
-	if stuck != nil || slices.ContainsFunc(p.Drops, func(id wire.Hash) bool { return d.needed(d.held[id]) }) {
+	if stuck != nil || slices.ContainsFunc(p.Drops, func(id wire.Hash) bool { return d.needed(d.held[id]) }) || !d.couldBeSaved(p) {
 		return false
 	}
 	a := d.Head.Roster.Authority()
 	// A new proposal can only queue behind this opener, or else would have to share one with the decided changes.
 	leadsAProposal := len(d.fresh) > 0 && lists.Every(p.Drops, d.helpsItsVoters)
 	return len(p.Drops) == 0 || denials(a) < a.K || leadsAProposal || slices.ContainsFunc(p.Drops, d.mayDeny)
+}
+
+// couldBeSaved reports whether enough admins could sign an opener, and deny what it drops.
+// Otherwise agents would outbid each other with such openers until a person decided.
+func (b *board) couldBeSaved(p chain.Proposal) bool {
+	base := b.Base()
+	a := base.Roster.Authority()
+	able := safety.AdminKeys(a)
+	for _, e := range p.Lists {
+		n := b.Ledger.Node(e.Header.Hash())
+		if n != nil && slices.ContainsFunc(p.Drops, func(id wire.Hash) bool { return b.undeniableIn(n, id, base.AdminsEntry()) }) {
+			able = lists.Without(able, safety.Voters(n))
+		}
+	}
+	return len(able) >= a.K && lists.Every(p.Drops, func(id wire.Hash) bool { return len(b.MayDeny(able, id)) >= denials(a) })
 }
 
 // denials returns how many admins must deny a change before an opener may drop it (A4).

@@ -25,6 +25,7 @@ type agent struct {
 
 	pace     signer.Pace
 	currency currency
+	calls    rollCalls
 	// said holds the troubles of the last round.
 	said map[string]bool
 	// seen is the version of the requests at the last round.

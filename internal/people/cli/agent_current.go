@@ -84,12 +84,16 @@ func (g *agent) vouched(ctx context.Context) (bool, error) {
 	if recent(c.unanswered) {
 		return false, errUnvouched
 	}
-	quorum := g.ledger.Roster().Authority().Q()
-	if askEach(ctx, signer.Choosers(g.ledger), quorum, g.svc.Answering) < quorum {
+	if !g.vouchersAnswer(ctx) {
 		c.unanswered = time.Now().Round(0)
 		return false, errUnvouched
 	}
 	return true, nil
+}
+
+func (s *sitting) vouchersAnswer(ctx context.Context) bool {
+	quorum := s.ledger.Roster().Authority().Q()
+	return askEach(ctx, signer.Choosers(s.ledger), quorum, s.svc.Answering) >= quorum
 }
 
 // level has the device fetch what a quorum of the other vouchers hold, or if there is no other, what its neighbours do.

@@ -21,7 +21,17 @@ func (g *agent) work(ctx context.Context) (d decision, due bool, err error) {
 		return d, false, recordAdvice(err, g.keyFile)
 	}
 	status, err := g.svc.Status(ctx)
-	return d, err == nil && status.Waiting+len(status.Barred)+len(record.Approved) > 0, err
+	if err != nil {
+		return d, false, err
+	}
+	if status.Position != g.ledger.Head().Header.Position { // the admins may have changed
+		if err := g.load(ctx); err != nil {
+			return d, false, err
+		}
+	}
+	d.approve = g.closing(ctx)
+	d.proposal = len(d.approve) > 0 // so that the record keeps no approval which the others cannot see
+	return d, status.Waiting+len(status.Barred)+len(record.Approved)+len(d.approve) > 0, nil
 }
 
 func (g *agent) answerChallenges(ctx context.Context) error {
@@ -51,13 +61,16 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 	if !early {
 		options = g.pace.Options(g.ledger.Head().Header.Position)
 	}
-	options.Unvouched = !vouched
+	options.Unvouched, options.FollowOnly = !vouched, options.FollowOnly && !d.proposal
 	result, _, err := g.signCaughtUp(ctx, d, options)
 	if err != nil {
 		return append(troubles, err)
 	}
 	g.pace.Note(result)
 	now := time.Now().Format(time.RFC3339)
+	for _, item := range d.approve {
+		g.printf("%s approved %s, since every site knows today's admins: %s", now, item.ID, item.Summary)
+	}
 	for _, answer := range result.Answers {
 		id := answer.Tally.Change.Short()
 		if answer.Refusal != nil {

@@ -178,6 +178,9 @@ func (n *node) list(ctx context.Context, from uint64) (listed []record.Event, er
 				if len(change.Text) == 1 && strings.HasPrefix(change.Text[0], "seat ") {
 					e.Seats = change.ID.String()
 				}
+				if len(change.Text) == 1 && strings.HasPrefix(change.Text[0], "close the former admins' authority") {
+					e.Closes = append(e.Closes, change.ID.String())
+				}
 				e.Names, e.Removes[change.ID.String()] = append(e.Names, change.ID.String()), change.Removed
 			}
 			listed = append(listed, e)

@@ -26,6 +26,8 @@ type admin struct {
 	skew   time.Duration // of its clock
 	// asked holds the requests that its agent sees in this sitting.
 	asked []delegation.Request
+	// rounds counts how often it has signed.
+	rounds int
 	// seenAdmins is signature.seenAdmins.
 	seenAdmins uint64
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
@@ -92,14 +94,22 @@ func (w *world) read(at *node) *chain.Ledger {
 func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error {
 	// The owner vouches for the denials only where nobody lies, since that is what it stakes the log on.
 	a.VouchersDestroyed = !a.w.net.stormy && !a.w.oracle.suspects()
+	return a.round(at, func(s *signer.Session) signer.Options {
+		a.callRoll(s, at)
+		return decide(s)
+	}).Held
+}
+
+// round signs once, for a command or an agent.
+func (a *admin) round(at *node, decide func(*signer.Session) signer.Options) signer.Result {
+	a.rounds++
 	a.attend(at)
 	w, l, top := a.w, a.w.read(at), a.Record.Top()
 	a.Now = time.Unix(1e9, 0).Add(w.now + a.skew)
 	s := a.Begin(l)
-	a.callRoll(s, at)
 	result, err := s.Serve(a.asked, decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {
-		return nil
+		return result
 	} else if err != nil {
 		w.fail(NoCrash, "%s's tool fails: %v", a.name, err)
 	}
@@ -112,7 +122,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	w.oracle.checkSitting(a, l, result.Bundle, top)
 	w.oracle.checkVotes(s.Ledger, a.name+"'s tool")
 	a.deliver(at, result.Bundle)
-	return result.Held
+	return result
 }
 
 func (a *admin) submit(at *node, b chain.Bundle) {

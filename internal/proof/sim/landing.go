@@ -61,6 +61,7 @@ func (w *world) debate() {
 	}
 	w.say("the debate ends")
 	w.net.heal()
+	d.leaveItToAgents()
 	d.land()
 	w.oracle.checkLog(true)
 }

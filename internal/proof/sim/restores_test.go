@@ -4,7 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,9 +30,14 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 	if *replay >= 0 {
 		from, to, trace = uint64(*replay), uint64(*replay)+1, os.Stdout
 	}
-	var seen, failed atomic.Int64
+	var failed atomic.Int64
+	var mu sync.Mutex
+	seen := map[string]int{}
 	t.Cleanup(func() {
-		if seen.Load() == 0 {
+		for _, what := range slices.Sorted(maps.Keys(seen)) {
+			t.Logf("%9d %s", seen[what], what)
+		}
+		if seen[event] == 0 {
 			t.Error("there were no", event)
 		}
 	})
@@ -40,7 +48,12 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 				t.Skip("enough have failed")
 			}
 			r := run(seed, trace)
-			if seen.Add(int64(r.Seen[event])); r.Failure != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range r.Seen {
+				seen[what] += n
+			}
+			if r.Failure != nil {
 				failed.Add(1)
 				t.Errorf("seed %d: %v", seed, r.Failure)
 			}

@@ -44,6 +44,8 @@ type scenario struct {
 	Pace time.Duration
 
 	Liars, Cheats int
+	// Agents is the share of admins whose keys are at agents.
+	Agents float64
 	// Wild means that the admins save any tree of entries, and only the seals keep one chain.
 	Wild bool
 

@@ -76,7 +76,8 @@ func Run(seed uint64, trace io.Writer) Result {
 
 func (w *world) run(s scenario) Result {
 	return w.play(func() {
-		if w.populate(s); s.Landing {
+		w.populate(s)
+		if w.startAgents(); s.Landing {
 			w.debate()
 			return
 		}
@@ -101,6 +102,7 @@ type world struct {
 	*cast
 	nodes  []*node
 	admins []*admin
+	agents []*agent
 	net    network
 	oracle oracle
 	plans  plans

@@ -16,6 +16,8 @@ type change struct {
 	// device is nil for any other change.
 	device  *device
 	removal bool
+	// closing means that it only closes former quorums, which an agent may approve by itself.
+	closing bool
 	// proposals is empty if it came from outside the record, by a key that a test held.
 	proposals []*proposal
 	proposed  record.Time
@@ -163,6 +165,9 @@ func (w *world) matchLog() {
 				w.newChange(change{ids: []string{id}, proposed: loose})
 			}
 			for _, c := range w.withID(id) {
+				if c.closing = slices.Contains(entry.Closes, id); c.closing && len(c.proposals) == 0 {
+					c.proposed = 0
+				}
 				c.entry = cmp.Or(c.entry, entry)
 				w.markUndone(c, entry)
 			}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,10 @@ func (c *change) consider(e *record.Event, p *proposal) {
 			c.rejections = append(c.rejections, e)
 		}
 		return
+	}
+	said := func(id string) bool { return strings.Contains(p.Stdout, fmt.Sprintf(" approved %.12s,", id)) }
+	if c.closing && p.word(0) == "agent" && slices.ContainsFunc(c.ids, said) {
+		c.possible = append(c.possible, e)
 	}
 	approves := p.word(0) == "approve"
 	named := slices.Contains(c.proposals, p) || slices.ContainsFunc(p.ids, c.is) || approves && slices.ContainsFunc(p.from(1), c.is)

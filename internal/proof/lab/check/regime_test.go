@@ -115,6 +115,10 @@ func TestVerdictsStillFailAfterAReform(t *testing.T) {
 			e := s.find(record.Listed, "a-gateway")
 			e.Names = append(e.Names, "bad000")
 		}},
+		{Quorum, "a closing that no agent approved", func(s *story) {
+			e := s.find(record.Listed, "a-gateway")
+			e.Names, e.Closes = append(e.Names, "bad000"), []string{"bad000"}
+		}},
 		{Quorum, "a change that only two lent keys can have signed", func(s *story) {
 			s.lend(30, "admin1", "admin2", "admin3")
 			e := s.find(record.Listed, "a-gateway")

@@ -154,6 +154,8 @@ type Event struct {
 	Bytes    uint64   `json:"bytes,omitzero"`
 	// Seats is the id of an entry's change that seats the successors of replaced admins, if it has one.
 	Seats string `json:"seats,omitzero"`
+	// Closes holds the ids of an entry's changes that only close former quorums.
+	Closes []string `json:"closes,omitzero"`
 	// Cancels holds, for each change of an entry that cancels another, the start of that one's id.
 	Cancels map[string]string `json:"cancels,omitzero"`
 	// Bases holds the position that was accepted where each change was proposed, by its id.
