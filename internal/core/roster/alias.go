@@ -54,7 +54,10 @@ func (r *Roster) Alias(m *Member, route netip.Prefix) (Alias, bool) {
 
 func (r *Roster) aliasIndex(network string, subnet netip.Prefix) (int, bool) {
 	return slices.BinarySearchFunc(r.settings.Aliases, subnet, func(a Alias, subnet netip.Prefix) int {
-		return cmp.Or(strings.Compare(a.Network, network), a.Subnet.Addr().Compare(subnet.Addr()), a.Subnet.Bits()-subnet.Bits())
+		if order := strings.Compare(a.Network, network); order != 0 {
+			return order
+		}
+		return cmp.Or(a.Subnet.Addr().Compare(subnet.Addr()), a.Subnet.Bits()-subnet.Bits())
 	})
 }
 

@@ -111,10 +111,34 @@ func (d *draft) fileSettings() {
 		case d.parent.Format() == d.Format() && reflect.DeepEqual(value.Addr().Interface(), was.Field(field.index).Addr().Interface()): // at once, where they share a slice
 		case field.optional && omitted(value):
 			field.file(set, nil, d.Format())
+		case value.Addr().Interface() == &d.settings.Precedents:
+			field.file(set, d.encodePrecedents(field), d.Format())
 		default:
 			field.file(set, wire.Encode(value.Addr().Interface()), d.Format())
 		}
 	}
+}
+
+// encodePrecedents copies the encoding of those that the parent has filed. Nearly every entry adds one to hundreds.
+func (d *draft) encodePrecedents(field settingField) []byte {
+	was, is, key := d.parent.settings.Precedents, d.settings.Precedents, settingKey(field.number)
+	c, filed := d.parent.sets[settingSet].Get(key)
+	if !filed || len(c.Record)-len(key) >= pieceSize {
+		return wire.Encode(is)
+	}
+	record := c.Record
+	r := wire.NewReader(record[len(key):])
+	r.Array(1)
+	encoded := wire.AppendArray(make([]byte, 0, 2*len(record)), len(is))
+	for _, p := range was {
+		if item := r.Item(); len(is) > 0 && is[0] == p {
+			encoded, is = append(encoded, item...), is[1:]
+		}
+	}
+	for _, p := range is {
+		encoded = append(encoded, wire.Encode(p)...)
+	}
+	return encoded
 }
 
 // filePlaces relies on a new or changed Place being the last, with serial number 0.

@@ -25,13 +25,15 @@ type board struct {
 	recorded []safety.Approval
 
 	// A long queue would make these cost its square if they were not remembered.
-	viability map[*chain.Node]bool
-	signers   map[*chain.Node][]wire.Key // who may sign an opener
-	queues    map[wire.Key]map[*chain.Node]bool
-	open      map[*chain.Node]bool
-	lacks     map[*chain.Node]lack
-	obstacles func() []*held
-	disowned  func() map[wire.Hash]bool
+	viability   map[*chain.Node]bool
+	viableLines map[*chain.Node]bool
+	signers     map[*chain.Node][]wire.Key // who may sign an opener
+	queues      map[wire.Key]map[*chain.Node]bool
+	open        map[*chain.Node]bool
+	lacks       map[*chain.Node]lack
+	cargoes     map[*chain.Node][]carriedChange
+	obstacles   func() []*held
+	disowned    func() map[wire.Hash]bool
 }
 
 // A held change is one that an entry on the board holds.
@@ -57,6 +59,7 @@ func read(v *safety.View, known names) *board {
 func (b *board) count(nodes ...*chain.Node) {
 	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
 	b.open, b.lacks, b.obstacles = map[*chain.Node]bool{}, map[*chain.Node]lack{}, sync.OnceValue(b.findObstacles)
+	b.cargoes, b.viableLines = map[*chain.Node][]carriedChange{}, map[*chain.Node]bool{}
 	b.disowned = sync.OnceValue(func() map[wire.Hash]bool {
 		return lists.Set(lists.Filter(slices.Collect(maps.Keys(b.held)), b.Disowned))
 	})
@@ -166,6 +169,16 @@ func (b *board) viable(n *chain.Node) bool {
 			return len(b.MayDeny(rest, drop)) >= n.Shortfall(drop)
 		})
 		b.viability[n] = ok
+	}
+	return ok
+}
+
+// viableLine reports whether an entry has a Line, of which every entry is viable.
+func (b *board) viableLine(n *chain.Node) bool {
+	ok, known := b.viableLines[n]
+	if line := b.Line(n); !known {
+		ok = line != nil && b.viable(n) && (len(line) == 1 || b.viableLine(line[len(line)-2]))
+		b.viableLines[n] = ok
 	}
 	return ok
 }

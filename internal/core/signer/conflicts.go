@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -37,9 +38,10 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 		place[item.id] = i
 	}
 	changes, found := make([]roster.Change, len(all)), map[wire.Hash][]Conflict{}
+	ids := lists.Set(lists.Map(all, Item.Hash))
 	for i, item := range all {
 		changes[i] = item.Change()
-		followsUnsaved := slices.ContainsFunc(all, func(o Item) bool { return slices.Contains(changes[i].Follows, o.id) })
+		followsUnsaved := slices.ContainsFunc(changes[i].Follows, func(id wire.Hash) bool { return ids[id] })
 		if followsUnsaved || changes[i].Seen > tip.Roster.Revision() { // so that nothing will overrule it
 			changes[i].Seen, changes[i].Follows = 0, nil
 		}

@@ -139,10 +139,7 @@ func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
 			return n
 		}
 	}
-	live := lists.Filter(holders, func(n *chain.Node) bool {
-		line := b.Line(n)
-		return line != nil && lists.Every(line, b.viable)
-	})
+	live := lists.Filter(holders, b.viableLine)
 	if live == nil {
 		return nil
 	}
@@ -260,13 +257,12 @@ func (b *board) explainQueued(item *Item, line []*chain.Node) {
 func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
 	first, count := "", -own
 	for _, n := range nodes {
-		for _, id := range n.IDs {
-			h := b.held[id]
-			if h.public != item.id && (b.inertIn(n, id) || b.disowned()[id]) {
-				continue // it needs nobody's approval
+		for _, c := range b.cargoOf(n) {
+			if c.public != item.id && c.needless {
+				continue
 			}
-			if count++; first == "" && h.public != item.id {
-				first = h.public.Short()
+			if count++; first == "" && c.public != item.id {
+				first = c.public.Short()
 			}
 		}
 	}
@@ -274,6 +270,23 @@ func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
 		return fmt.Sprintf("%s and %d more", first, count-1)
 	}
 	return first
+}
+
+// A carriedChange is one in an entry. It is needless if it needs nobody's approval there.
+type carriedChange struct {
+	public   wire.Hash
+	needless bool
+}
+
+func (b *board) cargoOf(n *chain.Node) []carriedChange {
+	cargo, known := b.cargoes[n]
+	if !known {
+		cargo = lists.Map(n.IDs, func(id wire.Hash) carriedChange {
+			return carriedChange{b.held[id].public, b.inertIn(n, id) || b.disowned()[id]}
+		})
+		b.cargoes[n] = cargo
+	}
+	return cargo
 }
 
 // countOrder reports on the least signed of the keys that an item removes.
