@@ -55,6 +55,8 @@ type Surroundings struct {
 	Hubs []wire.Key
 	// Uplinks holds Location.Uplink for those hubs that give it.
 	Uplinks map[wire.Key]Kbits
+	// Stirring lists the hubs that this one has given up on, and from which some message has just come all the same.
+	Stirring []wire.Key
 	// Servers lists, in order, the other members that anyone can reach. Only a hub is told, of those whose records it holds.
 	Servers []wire.Key
 	// Unadvertised lists those of them that gave no endpoint. Many may be laptops that are switched off.

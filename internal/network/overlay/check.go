@@ -183,6 +183,7 @@ func (n *Node) hear(p *peers.Peer) {
 		n.review.Rechoose()
 	}
 	n.search.Heard(p)
+	n.names.Reconsider(p)
 	p.Hear(n.ev.Now)
 }
 

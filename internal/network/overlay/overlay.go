@@ -24,6 +24,7 @@ package overlay
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -182,7 +183,8 @@ func (n *Node) Survey(now time.Duration, s Surroundings) {
 	}
 	arrived := func(key wire.Key) bool { return n.ev.Near(key) && !event.Among(was.Nearby, key) }
 	for _, p := range n.peers.All() {
-		if p.Role != peers.Unwanted && (moved || arrived(p.Key)) {
+		stirs := p.Silent() && slices.Contains(s.Stirring, p.Key)
+		if stirs || p.Role != peers.Unwanted && (moved || arrived(p.Key)) {
 			n.peers.Prompt(p)
 		}
 	}

@@ -40,7 +40,7 @@ func (n *Node) Surroundings() directory.Surroundings {
 	servers := dir.Servers()
 	return directory.Surroundings{
 		Nearby: site.Nearby(v), Borders: site.Borders(n.ev.Now, v), LANs: site.LANs(v),
-		Hubs: n.record.Hubs(), Uplinks: dir.Uplinks(), FormerHubs: dir.FormerHubs(), Unrecorded: dir.Unrecorded(),
+		Hubs: n.record.Hubs(), Stirring: n.record.Stirring(), Uplinks: dir.Uplinks(), FormerHubs: dir.FormerHubs(), Unrecorded: dir.Unrecorded(),
 		Servers: servers, Unadvertised: dir.Unadvertised(servers), OwnWayOut: n.record.OwnWayOut(), Moves: n.moves.count,
 	}
 }

@@ -185,6 +185,9 @@ func (n *Node) follow(p *peers.Peer, from peers.Path, pkt *packet.Packet) {
 	byUDP := from.UDP() && !n.ranking.Shuns(p)
 	n.handshakes.Heard(p.Key, from.Hop, byUDP)
 	n.address.Heard(p.Key, from, pkt.Channel == packet.Probes)
+	if from.Direct() && pkt.Channel != packet.Urgent {
+		n.record.HeardHub(p.Key)
+	}
 	switch {
 	case byUDP:
 		p.HeardByUDP = n.ev.Now

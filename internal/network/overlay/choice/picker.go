@@ -2,6 +2,7 @@ package choice
 
 import (
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/rendezvous"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/overlay/event"
 	"qmesh/internal/network/overlay/hubs"
@@ -49,7 +50,7 @@ func (k picker) takeHubs(candidates []wire.Key, count int) {
 
 // shuffled puts the usable keys in this device's own order.
 func (k picker) shuffled(keys []wire.Key) []wire.Key {
-	return hubs.Shuffle(k.ev.View.Self, k.ev.Usable(keys))
+	return rendezvous.Shuffle(k.ev.View.Self, k.ev.Usable(keys))
 }
 
 // ranked puts the usable hubs in the order that a key gives them.

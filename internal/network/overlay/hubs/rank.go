@@ -2,13 +2,11 @@ package hubs
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math"
-	"math/rand/v2"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/rendezvous"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 )
@@ -35,35 +33,7 @@ func Duty(hubs, named []wire.Key, uplinks Uplinks) pace.Duty {
 	return pace.Duty{Hubs: append(first, lists.Without(hubs, named)...), Named: len(first)}
 }
 
-// Shuffle orders keys by a score that seed gives each, so that adding or dropping
-// one key leaves the order of the others, and every key is as likely to come first. It drops repeats.
-func Shuffle(seed wire.Key, keys []wire.Key) []wire.Key {
-	return order(seed, keys, func(_ wire.Key, draw float64) float64 { return draw })
-}
-
-// Rank is Shuffle for hubs, of which each is as likely to come first as its uplink is wide. It is weighted rendezvous hashing.
+// Rank orders hubs for a key. Each is as likely to come first as its uplink is wide.
 func Rank(seed wire.Key, hubs []wire.Key, uplinks Uplinks) []wire.Key {
-	return order(seed, hubs, func(hub wire.Key, draw float64) float64 { return -math.Log1p(-draw) / float64(weight(uplinks, hub)) })
-}
-
-// order sorts by a score that follows from each key's draw, which lies from 0 to 1.
-func order(seed wire.Key, keys []wire.Key, score func(key wire.Key, draw float64) float64) []wire.Key {
-	type scored struct {
-		score float64
-		index int
-	}
-	mask, all := wire.Digest("neighbours/1", seed), make([]scored, len(keys))
-	for i, key := range keys {
-		var mixer rand.PCG
-		// The first bytes are left out because they order the LAN and the ring.
-		mixer.Seed(binary.BigEndian.Uint64(mask[:]), binary.BigEndian.Uint64(key[len(key)/2:]))
-		all[i] = scored{score(key, float64(mixer.Uint64()>>11)/(1<<53)), i}
-	}
-	slices.SortFunc(all, func(a, b scored) int {
-		if a.score == b.score {
-			return keys[a.index].Compare(keys[b.index])
-		}
-		return cmp.Compare(a.score, b.score)
-	})
-	return slices.Compact(lists.Map(all, func(s scored) wire.Key { return keys[s.index] }))
+	return rendezvous.Rank(seed, hubs, func(i int) float64 { return float64(weight(uplinks, hubs[i])) })
 }

@@ -9,16 +9,25 @@ import (
 
 func (j *Judge) findFooting(busy bool) Footing {
 	far := j.place.Far
-	unproven := slices.ContainsFunc(far, func(p *peers.Peer) bool { return !p.Best && !j.peers.Lately(p) })
+	unproven := lists.Filter(far, func(p *peers.Peer) bool { return !p.Best && !j.peers.Lately(p) })
 	switch {
 	case j.findStranded(busy):
 		return Stranded
-	case !unproven && !j.place.Lacking:
+	case len(unproven) == 0 && !j.place.Lacking:
 		return Served
-	case slices.ContainsFunc(far, j.peers.Lately):
-		return Short
+	case !slices.ContainsFunc(far, j.peers.Lately):
+		return Offline
+	case j.onlyReplaces(unproven):
+		return Served
 	}
-	return Offline
+	return Short
+}
+
+// onlyReplaces reports whether a device that was served has turned to its next hubs, and those still have time to answer.
+// If it looked for others meanwhile, each death of a hub would have all its callers call hubs that they will never use.
+func (j *Judge) onlyReplaces(next []*peers.Peer) bool {
+	late := func(p *peers.Peer) bool { return j.peers.Owes(p, 1) }
+	return j.verdict.Footing == Served && !j.place.Lacking && !slices.ContainsFunc(next, late)
 }
 
 func (j *Judge) setFooting(f Footing) {

@@ -2,9 +2,12 @@ package standing
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -81,6 +84,22 @@ func (n *Names) NamedAt(hub *peers.Peer) time.Duration { return n.marks.Read(hub
 func (n *Names) StillNames(hub *peers.Peer) bool {
 	leadsOthers := n.place.PlainBorder() && len(n.place.Members) > 0
 	return leadsOthers && hub.Silent() && n.ev.Now < n.marks.Read(hub.Slot).until
+}
+
+// Reconsider comes before a peer is noted as heard. If a hub answers that this one had given up on, the fault may have been here,
+// as when this one was overloaded. So the answer pays for checks of two more that are silent here and not to its neighbours.
+func (n *Names) Reconsider(answered *peers.Peer) {
+	const paidFor = 2
+	if !n.hubs.HasSelf() || !answered.Silent() || !n.hubs.Has(answered.Key) {
+		return
+	}
+	doubtful := lists.Filter(n.hubs.Others(), func(hub *peers.Peer) bool {
+		return hub != answered && hub.Silent() && !n.Named(hub) && hub.Due() == pace.Never
+	})
+	slices.SortStableFunc(doubtful, func(a, b *peers.Peer) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
+	for _, hub := range doubtful[:min(len(doubtful), paidFor)] {
+		n.peers.Prompt(hub)
+	}
 }
 
 // findSilent returns the hubs that this device's followers should look for.

@@ -26,6 +26,7 @@ type Record struct {
 	// displaceAt is when borders gives up one that is no longer on offer, or 0.
 	displaceAt time.Duration
 	ownWayOut  bool
+	stirs      stirs
 }
 
 // NewRecord returns one that says nothing yet. uplink is the rate that the user gave, or 0.
