@@ -45,3 +45,28 @@ func askCongestedHubs(t *testing.T, while time.Duration, fallSilent bool) {
 		t.Errorf("it had sent %d pulls 5 s later", pulls)
 	}
 }
+
+// A link outlasts its hub by 10 s or more, and only the hub that a device follows pushes entries to it.
+func TestADeviceFollowsAHubThatAnswers(t *testing.T) {
+	for dead := range 2 {
+		m := newMesh(t, 10, 2)
+		d, hubs := m.start(laptop(3, 1)), []*device{m.start(gateway(1)), m.start(gateway(2))}
+		alive := hubs[1-dead]
+		d.Survey(d.time(), lease.Surroundings{Sources: []wire.Key{hubs[0].key, hubs[1].key}})
+		m.link(d, hubs...)
+		m.link(alive, hubs[dead])
+		m.run(time.Second, func() bool { return false })
+		m.tamper = func(from, to *device, body []byte) []byte {
+			if to == d && (from == hubs[dead] || kindOf(body) == replica.KindDigest) {
+				return nil
+			}
+			return body
+		}
+		d.Survey(d.time(), lease.Surroundings{Sources: []wire.Key{alive.key}})
+		d.drain()
+		m.run(time.Second, func() bool { return false })
+		m.org.Append(m.org.Add(newcomer("new")))
+		hubs[dead].take(m.org.History())
+		m.await("the entry", 3*time.Second, d.atHead)
+	}
+}

@@ -45,6 +45,8 @@ type lightness struct {
 	// mode is isLight, isWaking or 0.
 	mode                  interest
 	attendedUntil, wokeAt time.Duration
+	// attended is View.Attended.
+	attended bool
 	// reseating means that a saved entry names other vouchers, who may have to seal it. Any device may be among them.
 	reseating bool
 	// toldAny means that some link has last been told an interest other than zero.
@@ -69,6 +71,10 @@ func (r *Replica) Waking() bool { return r.mode == isWaking }
 func (r *Replica) attend() {
 	r.attendedUntil = r.now.Boot + attendFor
 	r.reviewInterest()
+}
+
+func (r *Replica) isAttended() bool {
+	return r.cfg.Attended || r.now.Boot < r.attendedUntil || r.reseating
 }
 
 // Light reports whether the device is following only outcomes, and so may lack changes that wait.
@@ -121,7 +127,7 @@ func (r *Replica) mayBeLight() bool {
 	if around == nil || !around.Inner || !r.soleFeed {
 		return false
 	}
-	if r.cfg.Attended || r.now.Boot < r.attendedUntil || !r.allKnowInterests() || r.reseating {
+	if r.isAttended() || !r.allKnowInterests() {
 		return false
 	}
 	return lists.Every(r.links, func(l *link) bool {
@@ -144,6 +150,10 @@ func (r *Replica) rest() {
 
 // reviewInterest makes every other move, and tells the links.
 func (r *Replica) reviewInterest() {
+	if attended := r.isAttended(); attended != r.attended {
+		r.attended = attended
+		r.republish()
+	}
 	if r.Light() && !r.mayBeLight() {
 		r.mode, r.wokeAt = isWaking, r.now.Boot
 		defer r.askSources() // once they have been told

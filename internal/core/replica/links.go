@@ -141,7 +141,7 @@ func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 		return func(wire.Key) bool { return true }
 	}
 	if len(vouchers) > 1 {
-		vouchers = ros.AnchorsAmong(r.self, vouchers)
+		vouchers = ros.AnchorsAmong(r.self, r.answering(vouchers))
 	}
 	if len(vouchers) > 0 {
 		r.feed = vouchers[0]
@@ -150,6 +150,16 @@ func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 		return isVoucher
 	}
 	return func(peer wire.Key) bool { return peer == r.feed }
+}
+
+// answering returns those of some peers that are sources and answer, or all if none does. A link outlasts its hub by 10 s or more.
+func (r *Replica) answering(peers []wire.Key) []wire.Key {
+	if around := r.v.around; around != nil {
+		if sources := lists.Among(peers, around.Sources); len(sources) > 0 {
+			return sources
+		}
+	}
+	return peers
 }
 
 // A claim is what a peer says that it holds and this device did not.

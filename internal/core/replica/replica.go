@@ -201,7 +201,7 @@ func (r *Replica) Drain() Effects {
 
 func (r *Replica) view() *view.View {
 	v := new(r.standing())
-	v.Frozen = r.ledger.Frozen()
+	v.Frozen, v.Attended = r.ledger.Frozen(), r.attended
 	if !r.ledger.Empty() {
 		head := r.ledger.Head()
 		v.Position, v.Head = r.position(), head.Hash

@@ -189,7 +189,7 @@ func (r *Replica) Survey(now clock.Time, s lease.Surroundings) {
 	if r.v.around = &s; r.v.keeper != nil {
 		r.v.keeper.Moved()
 	}
-	if was != nil && !slices.Equal(was.Above, s.Above) {
+	if was != nil && (!slices.Equal(was.Above, s.Above) || r.soleFeed && !slices.Equal(was.Sources, s.Sources)) {
 		r.reviewLinks()
 	}
 	r.v.soon()

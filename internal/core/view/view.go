@@ -31,6 +31,8 @@ type View struct {
 	// PassedOver holds the keys that were vouchers until a reseat.
 	PassedOver map[wire.Key]struct{}
 	Frozen     bool
+	// Attended is set while somebody at this device looks at proposals, or hands it signatures.
+	Attended bool
 
 	// LeaseEnd is the reading of clock.Time.Boot at which the lease lapses. It is
 	// 0 while the device has none, or has yet to sync after a start or a wake.

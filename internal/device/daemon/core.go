@@ -114,7 +114,8 @@ func (d *Daemon) settle() {
 
 // bearsOnLinks reports whether a view may change the choice of neighbours. Most orders do not.
 func bearsOnLinks(was, v *view.View, linked []wire.Key) bool {
-	if was == nil || v.Roster != was.Roster || !maps.Equal(v.Provisional, was.Provisional) {
+	switch {
+	case was == nil, v.Roster != was.Roster, v.Position != was.Position, v.Attended != was.Attended, !maps.Equal(v.Provisional, was.Provisional):
 		return true
 	}
 	return slices.ContainsFunc(slices.Concat(linked, v.Roster.Authority().Vouchers, []wire.Key{v.Self}), func(key wire.Key) bool {

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
@@ -92,6 +93,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 	if n.judge.FindingOut() { // the neighbour knows better
 		answer.Flags |= m.Flags & Lost
 	}
+	if m.Flags.Has(Source) && m.Format >= datagram.LengthFormat && answer.Digest != 0 {
+		answer.Length = n.chooser.Spares.Length()
+	}
 	n.ev.Send(from, answer, Routed)
 	if traded := n.peers.Find(from); traded != nil { // which the trade may have made
 		n.repairer.Chase(traded, m.Digest)
@@ -141,6 +145,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	if p == nil {
 		return
 	}
+	n.chooser.Spares.Take(p, m.Length)
 	took, fresh := n.peers.Answered(p, m.Nonce)
 	if !fresh {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/timing"
 )
@@ -72,5 +73,112 @@ func TestASilentHubThatIsHeardOnAnotherChannelIsAskedAtOnce(t *testing.T) {
 	hub.do(func(now time.Duration) { hub.Survey(now, around) })
 	if w.pass(3 * rtt); other.Silent() {
 		t.Error("it is still silent")
+	}
+}
+
+// grow gives some devices the next entry.
+func grow(devices ...*device) {
+	for _, d := range devices {
+		next := *d.v
+		next.Position++
+		d.v = &next
+		d.do(d.Tick)
+	}
+}
+
+// loneAmongHubs returns a device that is alone, and the hubs.
+func loneAmongHubs(t *testing.T) (*world, *device, []*device) {
+	t.Parallel()
+	w := roaming(t, 8, 1, 0, asTheyAre)
+	return w, w.devices[8], w.devices[:8]
+}
+
+func (d *device) wantLinks(want ...*device) {
+	d.w.t.Helper()
+	if got := linksOffSite(d); !slices.Equal(sortedKeys(got), sortedKeys(want)) {
+		d.w.t.Fatalf("at %v it has %d links, and should have these %d", d.w.Now(), len(got), len(want))
+	}
+}
+
+func TestALoneDeviceKeepsOneLinkWhileEntriesComeByIt(t *testing.T) {
+	w, d, hubs := loneAmongHubs(t)
+	dials := w.dials
+	for range 20 {
+		grow(hubs...)
+		w.pass(2 * time.Second)
+		grow(d)
+	}
+	w.pass(time.Minute)
+	if d.wantLinks(d.hubsOf()[0]); len(d.hubsOf()) != d.ev.M()+1 || w.dials != dials {
+		t.Errorf("it checks %d hubs, and made %d more links", len(d.hubsOf()), w.dials-dials)
+	}
+}
+
+func TestAnEntryShowsAnIdleDeviceThatItsOneLinkIsDead(t *testing.T) {
+	w, d, hubs := loneAmongHubs(t)
+	own := d.hubsOf()
+	for w.Now()-d.place.Far[0].AskedAt() > time.Second { // so that no check is due
+		w.pass(rtt)
+	}
+	own[0].off = true
+	grow(hubs...)
+	if w.pass(timing.FirstPass); !d.links[own[1].key] {
+		t.Error("it has no link to its next hub")
+	}
+}
+
+func TestALoneDeviceGetsRoundHubsThatWithholdAnEntry(t *testing.T) {
+	w, d, hubs := loneAmongHubs(t)
+	own := d.hubsOf()
+	grow(hubs...) // and its first two do not pass it on
+	w.pass(timing.Chores + timing.FirstPass + time.Second)
+	d.wantLinks(own[:3]...)
+	grow(d)
+	w.pass(timing.Linger + timing.Idle)
+	d.wantLinks(own[0])
+}
+
+func TestALoneDeviceGetsRoundHubsThatHideItsOwnEntry(t *testing.T) {
+	w, d, _ := loneAmongHubs(t)
+	own := d.hubsOf()
+	grow(d, own[0], own[1], own[2])
+	w.pass(time.Minute)
+	d.wantLinks(own[0]) // one that is late is left alone
+	grow(d, own[0], own[1])
+	w.pass(timing.IdleCheck + timing.Chores + time.Second)
+	d.wantLinks(own[0], own[2])
+}
+
+func TestALoneDeviceLinksToAllItsHubsWhileAnAdminIsAtIt(t *testing.T) {
+	w, d, _ := loneAmongHubs(t)
+	d.v = &view.View{Self: d.key, Roster: d.v.Roster, Attended: true}
+	d.do(d.Tick)
+	w.pass(3 * rtt)
+	d.wantLinks(d.hubsOf()...)
+}
+
+func TestALoneDeviceLinksToItsNextHubIfTheFirstTakesNoLink(t *testing.T) {
+	w, d, _ := loneAmongHubs(t)
+	own := d.hubsOf()
+	w.drops = func(_, to *device, s Send) bool { return to == own[0] && s.Message.Kind == 0 }
+	delete(d.links, own[0].key)
+	d.do(func(now time.Duration) { d.LinkDown(now, own[0].key) })
+	w.pass(time.Second)
+	d.wantLinks(own[1])
+}
+
+// Release 66a9f5b0 gives no length, and would take one for the names of silent hubs.
+func TestLinksToTheLastReleaseStay(t *testing.T) {
+	w, d, hubs := loneAmongHubs(t)
+	old := d.hubsOf()[2]
+	w.forge = func(from *device, m *Message) {
+		if from == old {
+			m.Format, m.Length = 5, 0
+		}
+	}
+	w.pass(rtt)
+	lengths := w.count(time.Minute, func(_, to *device, s Send) bool { return to == old && s.Message.Length != 0 })
+	if d.wantLinks(d.hubsOf()[0], old); lengths > 0 {
+		t.Errorf("%d checks from %d hubs gave it a length", lengths, len(hubs))
 	}
 }

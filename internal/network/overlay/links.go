@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/choice"
 	"qmesh/internal/network/overlay/event"
@@ -59,6 +60,20 @@ func (n *Node) choose() {
 	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Links: n.chooser.Links()}
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
+	}
+}
+
+func (n *Node) followView(was *view.View) {
+	if v := n.ev.View; v.Attended != was.Attended || v.Position != was.Position {
+		n.review.Rechoose()
+	}
+}
+
+func (n *Node) tendSpares() {
+	if n.hubs.HasSelf() {
+		n.chooser.Spares.Tell(n.held.Digest())
+	} else {
+		n.chooser.Spares.Tend()
 	}
 }
 

@@ -108,7 +108,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.callers = load.NewCallers(ev, table, cfg.MostCallers)
 	n.uplink = load.NewUplink(ev, table, list, review, n.callers)
 	n.reports = load.NewReports(ev, table, list, &at.Site, review, n.uplink)
-	n.chooser = choice.New(ev, table, list, at, review, n.reports.IsFull)
+	n.chooser = choice.New(ev, table, list, at, review, n.reports)
 	n.linker = choice.NewLinker(ev, table, list, at, n.reports)
 	n.names = standing.NewNames(ev, table, list, at, review)
 	n.judge = standing.NewJudge(ev, table, list, at, review, n.names)
@@ -141,6 +141,7 @@ func (n *Node) begin(now time.Duration) {
 	was := n.ev.View
 	if n.ev.Now, n.ev.View = now, n.view(); n.ev.View != was {
 		n.held.DropEnded()
+		n.followView(was)
 	}
 }
 
@@ -157,6 +158,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.reports.Tend()
 	n.uplink.Tend()
 	n.choose()
+	n.tendSpares()
 	n.judge.Update(n.liveness.Busy())
 	n.search.Look(n.judge.Verdict())
 	n.doors.Tend()

@@ -82,8 +82,6 @@ const (
 	Rechoose = 50 * time.Millisecond
 	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady.
 	Meet, Steady = 300 * time.Millisecond, 1500 * time.Millisecond
-	// A large mesh spreads its spare links to hubs over SpareLink for each member.
-	SpareLink = time.Millisecond
 	// Rejoin is how long a lost site may take to learn that its borders have hubs again.
 	Rejoin = 4 * time.Second
 	// A dial fails after Handshake. A link ends after HangUp without an answer, since QUIC might wait as long again.

@@ -35,15 +35,17 @@ type Chooser struct {
 	border border
 	// Guests are the peers that it links to for a while.
 	Guests *Guests
+	// Spares are a lone device's hubs but the first.
+	Spares *Spares
 }
 
-// New returns a Chooser that keeps at up to date. isFull reports whether a hub has asked this device to prefer others.
-func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, review *place.Review, isFull func(*peers.Peer) bool) *Chooser {
+// New returns a Chooser that keeps at up to date.
+func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, review *place.Review, load Load) *Chooser {
 	pick := picker{ev: ev, peers: table, place: at}
 	return &Chooser{
-		picker: pick, hubs: list, review: review, plan: plan{isFull: isFull},
+		picker: pick, hubs: list, review: review, plan: plan{isFull: load.IsFull},
 		border: border{picker: pick, hubs: list, review: review, staleUntil: column.New(&table.Slots, time.Duration(0))},
-		Guests: newGuests(pick, review),
+		Guests: newGuests(pick, review), Spares: newSpares(pick, review, load.Congested),
 	}
 }
 
@@ -64,6 +66,7 @@ func (c *Chooser) Choose(needs Needs) bool {
 	c.joinLANs()
 	c.Guests.takeFormerHubs()
 	c.takeWaysBack(needs)
+	c.Spares.unlink(needs.Lost)
 	c.Guests.takeVisits()
 	c.setReserves()
 	for _, p := range lists.Without(c.place.Sources, was) {

@@ -107,22 +107,12 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 	switch {
 	case enlisted && !l.ev.Near(p.Key): // when an uplink returns, all that were looking find the hubs before they hear that the borders have
 		return timing.Rejoin
-	case l.ev.InLargeMesh() && l.isSpare(p): // all may have started at once, and leases need no link
-		return timing.Steady + p.Share(time.Duration(l.ev.View.Roster.Len())*timing.SpareLink)
 	case l.hubs.Has(p.Key) && l.mayLackHubs():
 		return timing.Steady
 	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
 		return 0
 	}
 	return timing.Steady
-}
-
-// isSpare reports whether this is no hub, and a peer is a source off site that would not be its first link.
-func (l *Linker) isSpare(p *peers.Peer) bool {
-	if l.hubs.HasSelf() || p.Role != peers.Source || l.ev.Near(p.Key) {
-		return false
-	}
-	return slices.ContainsFunc(l.place.Sources, func(other *peers.Peer) bool { return other.Link() != peers.Unlinked })
 }
 
 // goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.

@@ -45,7 +45,8 @@ const (
 	Busy
 	// NoGateway: no gateway answers the top tier of the sender's LAN.
 	NoGateway
-	_
+	// hasLength: the check holds a Length.
+	hasLength
 	// Source: the sender counts on the receiver for news.
 	Source
 	// Lacking: the sender is a border on the receiver's LAN, and too few hubs answer it.
@@ -98,6 +99,8 @@ type Message struct {
 	Format uint8
 	// Full asks the receiver to prefer other hubs.
 	Full bool
+	// Length is that of the sender's log, or 0. Only an answer has it.
+	Length uint32
 	// Silent holds the hubs that the receiver should look for.
 	// A hub names those that do not answer it, and so do the borders of a site that reaches too few.
 	Silent HubSet
@@ -106,9 +109,15 @@ type Message struct {
 // A check holds its kind, Format, Full, the congestion, the flags, the nonce and the digest, and then Silent.
 const checkSize = 1 + 3 + 1 + 4 + 8
 
+// LengthFormat is the least Format of a peer that may be answered with a Length, which comes before Silent. Release 66a9f5b0 would take it for hubs.
+const LengthFormat, lengthSize = 6, 4
+
 // Size is the length of Encode's result.
 func (m Message) Size() int {
-	if m.Kind.check() {
+	switch {
+	case m.Kind.check() && m.Length != 0:
+		return checkSize + lengthSize + len(m.Silent)
+	case m.Kind.check():
 		return checkSize + len(m.Silent)
 	}
 	return 1 + len(m.Order) + len(m.ClosedHubs) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
@@ -118,11 +127,14 @@ func (m Message) Size() int {
 func (m Message) Encode() []byte {
 	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
 	if m.Kind.check() {
-		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags|alwaysSet)), m.Nonce)
+		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags|alwaysSet|hasLength.If(m.Length != 0))), m.Nonce)
 		if m.Full {
 			b[2] = 1
 		}
-		return append(binary.BigEndian.AppendUint64(b, uint64(m.Digest)), m.Silent...)
+		if b = binary.BigEndian.AppendUint64(b, uint64(m.Digest)); m.Length != 0 {
+			b = binary.BigEndian.AppendUint32(b, m.Length)
+		}
+		return append(b, m.Silent...)
 	}
 	for _, name := range m.Names {
 		b = append(b, name[:]...)
@@ -149,6 +161,10 @@ func Decode(b []byte) (Message, error) {
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
 		m.Format = rest[0]
 		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
+		if m.Flags.Has(hasLength) && len(m.Silent) >= lengthSize {
+			m.Length, m.Silent = binary.BigEndian.Uint32(m.Silent), m.Silent[lengthSize:]
+		}
+		m.Flags &^= hasLength
 	case list && len(rest)%len(Name{}) == 0:
 		for name := range slices.Chunk(rest, len(Name{})) {
 			m.Names = append(m.Names, Name(name))

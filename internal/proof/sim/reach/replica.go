@@ -132,7 +132,7 @@ func (d *stack) review(was *view.View) {
 			d.Learn(o)
 		}
 	}
-	if d.view.Roster != was.Roster {
+	if d.view.Roster != was.Roster || d.view.Attended != was.Attended {
 		d.resurvey()
 	}
 	if d.watched && (d.view.Position != was.Position || d.view.Leased(d.clock()) != was.Leased(d.clock())) {

@@ -192,7 +192,7 @@ func (d *stack) labels(keys []wire.Key) (names []string) {
 // falsify makes a liar say that all is well, and that it holds just what its peer does. It returns false to say nothing.
 func (d *stack) falsify(s *overlay.Send) bool {
 	m := &s.Message
-	m.Digest, m.Silent, m.Flags = cmp.Or(d.claimed[s.To], m.Digest), nil, m.Flags&^overlay.Lost
+	m.Digest, m.Length, m.Silent, m.Flags = cmp.Or(d.claimed[s.To], m.Digest), 0, nil, m.Flags&^overlay.Lost
 	return m.Kind == overlay.Ask || m.Kind == overlay.Answer
 }
 
