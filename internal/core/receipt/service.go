@@ -217,6 +217,8 @@ func (c *Service) deliver(now time.Duration, to wire.Key, m Message) error {
 type collectors struct {
 	all    []wire.Key
 	bySite map[string][]wire.Key
+	// hubs holds those of them that the log lists.
+	hubs []roster.Hub
 }
 
 func newCollectors(f Facts) collectors {
@@ -224,13 +226,16 @@ func newCollectors(f Facts) collectors {
 	for _, key := range f.Roster.Authority().Vouchers {
 		if m, ok := f.Roster.Member(key); ok && !f.Barred(key) {
 			c.all, c.bySite[m.Networks[0]] = append(c.all, key), append(c.bySite[m.Networks[0]], key)
+			if hub, listed := f.Roster.Hub(key); listed {
+				c.hubs = append(c.hubs, hub)
+			}
 		}
 	}
 	return c
 }
 
-// of returns a device's collector, which is a voucher at its site if there is
-// one, or with detour > 0 a stand-in that it shares with that collector's other devices.
+// of returns a device's collector, which is a voucher at its site if there is one, and otherwise its first hub.
+// With detour > 0 it returns a stand-in that the device shares with that collector's other devices.
 func (c collectors) of(m *roster.Member, detour int) (wire.Key, bool) {
 	if len(c.all) == 0 {
 		return wire.Key{}, false
@@ -238,7 +243,11 @@ func (c collectors) of(m *roster.Member, detour int) (wire.Key, bool) {
 	i, own := slices.BinarySearchFunc(c.all, m.Key, wire.Key.Compare)
 	if !own {
 		near := c.bySite[m.Networks[0]]
-		if len(near) == 0 {
+		switch {
+		case len(near) > 0:
+		case len(c.hubs) > 0:
+			near = []wire.Key{roster.FirstHub(m.Key, c.hubs)}
+		default:
 			near = c.all
 		}
 		i, _ = slices.BinarySearchFunc(c.all, near[int(binary.BigEndian.Uint16(m.Key[:]))%len(near)], wire.Key.Compare)

@@ -66,7 +66,7 @@ func TestADeviceFollowsAHubThatAnswers(t *testing.T) {
 		d.drain()
 		m.run(time.Second, func() bool { return false })
 		m.org.Append(m.org.Add(newcomer("new")))
-		hubs[dead].take(m.org.History())
+		hubs[dead].take(records(m.org.Records[len(m.org.Records)-1]))
 		m.await("the entry", 3*time.Second, d.atHead)
 	}
 }

@@ -45,18 +45,26 @@ func (r *Roster) voucherIndex() *voucherIndex {
 // the load, and a change of vouchers keeps the others' order.
 func (r *Roster) Anchors(key wire.Key) []wire.Key { return r.AnchorsAmong(key, r.Authority().Vouchers) }
 
-// FirstAnchor returns the first of Anchors, without ranking them all.
-func (r *Roster) FirstAnchor(key wire.Key) (first wire.Key, ok bool) {
-	index := r.voucherIndex()
+// NearestAnchor returns the first of Anchors, if that shares a network with key.
+func (r *Roster) NearestAnchor(key wire.Key) (first wire.Key, ok bool) {
 	if self, known := r.Member(key); known {
 		var near []wire.Key
 		for _, network := range self.Networks {
-			near = append(near, index.byNetwork[network]...)
+			near = append(near, r.voucherIndex().byNetwork[network]...)
 		}
 		if near = r.AnchorsAmong(key, near); len(near) > 0 {
 			return near[0], true
 		}
 	}
+	return first, false
+}
+
+// FirstAnchor returns the first of Anchors, without ranking them all.
+func (r *Roster) FirstAnchor(key wire.Key) (first wire.Key, ok bool) {
+	if first, ok = r.NearestAnchor(key); ok {
+		return first, true
+	}
+	index := r.voucherIndex()
 	var least uint64
 	for _, v := range r.Authority().Vouchers {
 		if luck := mix(key, v); (!ok || luck < least) && v != key && index.networks[v] != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/timing"
 )
@@ -93,19 +94,27 @@ type Place struct {
 	Fixed, TCPOnly bool
 }
 
-// Endpoints lists the fixed addresses given for a key, by its record or by a hint.
+// Endpoints lists the fixed addresses given for a key, by its record, by the log or by a hint.
 func (d *Directory) Endpoints(key wire.Key) []string {
-	if l := d.Location(key); l != nil {
-		return slices.Concat(l.Advertised, d.get(key).hints)
+	var own []string
+	l, listing := d.Location(key), d.listing(key)
+	switch {
+	case l != nil && listing != nil:
+		own = l.claimed()
+	case l != nil:
+		own = l.Advertised
 	}
-	return d.get(key).hints
+	return AppendNew(nil, slices.Concat(own, listing, d.get(key).hints)...)
 }
+
+// IsPublic is false for IPv6, where nearly every laptop has a global address and a firewall.
+func IsPublic(ip netip.Addr) bool { return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() }
 
 // Places lists them for a key. Names that are not resolved yet are left out, and the key is in Learned later.
 func (d *Directory) Places(key wire.Key) (places []Place) {
 	for _, s := range d.Endpoints(key) {
 		e, err := ParseEndpoint(s)
-		if err != nil { // from a damaged cache
+		if err != nil { // from a damaged cache, or from the log, which does not parse them
 			continue
 		}
 		ips, name := Literal(e.Host), ""
@@ -168,10 +177,15 @@ func (d *Directory) Hints(self Location, limit int) []Hint {
 		switch {
 		case key == d.cfg.Key:
 			l = &self
+		case l == nil && d.Listed(key):
+			l = &Location{}
 		case l == nil:
 			l = &Location{Open: true, Advertised: d.get(key).hints}
 		}
 		h := Hint{Key: key, Addrs: l.Advertised}
+		if d.Listed(key) && len(h.Addrs) == 0 {
+			h.Addrs = lists.Filter(d.listing(key), func(s string) bool { return CheckAddrs([]string{s}) == nil })
+		}
 		own[key] = l.Addrs
 		if len(h.Addrs) == 0 {
 			for _, addr := range l.Addrs[:min(len(l.Addrs), 2)] {
@@ -180,7 +194,7 @@ func (d *Directory) Hints(self Location, limit int) []Hint {
 		}
 		switch {
 		case len(h.Addrs) == 0 || !d.view.IsVoucher(key):
-		case l.Open:
+		case l.Open, d.Listed(key):
 			open = append(open, h)
 		default:
 			closed = append(closed, h)

@@ -41,6 +41,8 @@ type Links struct {
 	Sources, Followers []wire.Key
 	// Silent are the hubs and sources that do not answer.
 	Silent []wire.Key
+	// Awaited are the hubs that are its first choices, and have yet to answer.
+	Awaited []wire.Key
 	// Border is set if it is one of those that link their site to the hubs.
 	Border bool
 	// Budgets holds, for each hub whose uplink is congested, the control bytes a second that it has room for. It may hold this device.
@@ -138,6 +140,10 @@ type Directory struct {
 	roster   *roster.Roster
 	vouchers []wire.Key
 	voucher  bool
+	// listed holds the listed hubs that are vouchers, and usual caches usualHomes for them and for the log's m.
+	listed []roster.Hub
+	usual  map[wire.Key][]wire.Key
+	m      int
 
 	entries map[wire.Key]*entry
 	// open holds the keys of those that are.
@@ -174,12 +180,18 @@ func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
 		}
 	}
 	d.restore(cfg.Saved)
+	d.reviewListed()
 	d.cfg.Saved = nil
 	return d
 }
 
 // At gives the time and the membership of an event.
-func (d *Directory) At(now time.Duration, v *view.View) { d.now, d.view = now, v }
+func (d *Directory) At(now time.Duration, v *view.View) {
+	was := d.view.Roster
+	if d.now, d.view = now, v; v.Roster != was {
+		d.reviewListed()
+	}
+}
 
 // Outdated reports whether the membership has changed since Review.
 func (d *Directory) Outdated() bool { return d.roster != d.view.Roster }
@@ -197,7 +209,7 @@ func (d *Directory) Review() {
 		d.own.published = nil // what was ignored while it waited is worth sending again at once
 	}
 	d.roster, d.vouchers, d.voucher = d.view.Roster, vouchers, voucher
-	for _, key := range d.Reachable() {
+	for key := range d.open {
 		d.noteHub(key)
 	}
 }
@@ -247,18 +259,20 @@ func (d *Directory) Location(key wire.Key) *Location {
 	return nil
 }
 
-// Located reports whether there is a record or a hint for key.
-func (d *Directory) Located(key wire.Key) bool { return d.get(key).record != nil || d.Hinted(key) }
+// Located reports whether there is a record, a hint or a listing for key.
+func (d *Directory) Located(key wire.Key) bool {
+	return d.get(key).record != nil || d.Hinted(key) || d.Listed(key)
+}
 
 // Hinted reports whether the invitation or the user gave an address for key.
 func (d *Directory) Hinted(key wire.Key) bool { return d.get(key).hints != nil }
 
-// Open reports whether a device says that anyone can reach it.
-func (d *Directory) Open(key wire.Key) bool { return d.get(key).open }
+// Open reports whether a device or the log says that anyone can reach it.
+func (d *Directory) Open(key wire.Key) bool { return d.get(key).open || d.Listed(key) }
 
-// SetOpen notes such a claim.
+// SetOpen notes a device's claim.
 func (d *Directory) SetOpen(key wire.Key, open bool) {
-	if open == d.Open(key) {
+	if open == d.get(key).open {
 		return
 	}
 	d.entry(key).open, d.open[key] = open, true
@@ -266,12 +280,12 @@ func (d *Directory) SetOpen(key wire.Key, open bool) {
 		delete(d.open, key)
 	}
 	d.noteHub(key)
-	if d.vouches(key) || d.Hinted(key) {
+	if concerned := d.vouches(key) || d.Hinted(key); concerned && !d.Listed(key) {
 		d.reachable, d.Out.Changed = nil, true
 	}
 }
 
-// Reachable lists the vouchers that are open, in this device's order of anchors. Until it holds the
+// Reachable lists the other vouchers that are open, as this device ranks them. Until it holds the
 // log, it lists the invitation's. The caller must not change the list, which may have barred keys.
 func (d *Directory) Reachable() []wire.Key {
 	switch {
@@ -279,14 +293,20 @@ func (d *Directory) Reachable() []wire.Key {
 	case d.alone():
 		d.reachable = append([]wire.Key{}, lists.Filter(d.hinted, d.Open)...)
 	default:
-		d.reachable = d.roster.AnchorsAmong(d.cfg.Key, slices.Collect(maps.Keys(d.open)))
+		others := lists.Filter(d.OpenOrSelf(), func(key wire.Key) bool { return key != d.cfg.Key && d.roster.Authority().IsVoucher(key) })
+		d.reachable = append([]wire.Key{}, d.Rank(d.cfg.Key, others)...)
 	}
 	return d.reachable
 }
 
+// Rank is Ranking.For.
+func (d *Directory) Rank(device wire.Key, hubs []wire.Key) []wire.Key {
+	return Ranking{d.view.Roster, d.Uplinks()}.For(device, hubs)
+}
+
 // OpenOrSelf lists, in key order, this device and those that are Open.
 func (d *Directory) OpenOrSelf() []wire.Key {
-	return slices.SortedFunc(slices.Values(AppendNew(slices.Collect(maps.Keys(d.open)), d.cfg.Key)), wire.Key.Compare)
+	return lists.SortedSet(slices.AppendSeq(append(roster.HubKeys(d.view.Roster.Hubs()), d.cfg.Key), maps.Keys(d.open)))
 }
 
 // Servers is Surroundings.Servers.

@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/network/packet"
 )
 
-// A hub that was cut off while it lost its seat does not know the new vouchers, so they must call it. The log holds no address,
+// A hub that was cut off while it lost its seat does not know the new vouchers, so they must call it. The log may hold no address for it,
 // and after a reseat every voucher may be new. So comparisons carry the records of the hubs that a reseat passed over, up as well as down.
 
 func (d *Directory) noteHub(key wire.Key) {
@@ -20,23 +20,17 @@ func (d *Directory) noteHub(key wire.Key) {
 
 func (d *Directory) wasHub(key wire.Key) bool {
 	e := d.get(key)
-	return e.wasHub && e.open && d.view.Known(key) && !d.view.IsVoucher(key)
+	return (e.wasHub && e.open || d.Listed(key)) && d.view.Known(key) && !d.view.IsVoucher(key)
 }
 
 // FormerHubs is Surroundings.FormerHubs.
-func (d *Directory) FormerHubs() (keys []wire.Key) {
-	for key := range d.entries {
-		if d.wasHub(key) {
-			keys = append(keys, key)
-		}
-	}
-	slices.SortFunc(keys, wire.Key.Compare)
-	return keys
+func (d *Directory) FormerHubs() []wire.Key {
+	return lists.Filter(d.OpenOrSelf(), func(key wire.Key) bool { return key != d.cfg.Key && d.wasHub(key) })
 }
 
 // Unrecorded is Surroundings.Unrecorded.
 func (d *Directory) Unrecorded() []wire.Key {
-	return lists.Filter(d.hinted, func(key wire.Key) bool { return d.wasHub(key) && d.Location(key) == nil })
+	return lists.Filter(d.hinted, func(key wire.Key) bool { return d.wasHub(key) && d.Location(key) == nil && !d.Listed(key) })
 }
 
 func (d *Directory) passedOver(key wire.Key) bool {

@@ -38,24 +38,39 @@ const (
 	maxWants = 24
 )
 
-// holders lists where a device's record belongs: at the gateway of its network, and then at hubs in an order of its own.
+// holders lists where a device's record belongs: at a gateway of its own networks, and then at the hubs that it ranks first.
 func (d *Directory) holders(key wire.Key) (keys []wire.Key) {
-	anyHub := len(d.Reachable()) > 0 || d.isHub()
-	r, candidates := d.view.Roster, d.view.Roster.Authority().Vouchers
-	if first, ok := r.FirstAnchor(key); ok && anyHub {
-		candidates = AppendNew(slices.Clone(d.Reachable()), first, d.cfg.Key)
+	r, hubs := d.view.Roster, slices.Clone(d.Reachable())
+	if d.isHub() {
+		hubs = append(hubs, d.cfg.Key)
 	}
-	for i, v := range r.AnchorsAmong(key, candidates) {
-		gateway := i == 0 && !d.vouches(key)
-		hub := d.Open(v) || v == d.cfg.Key && d.isHub()
-		if (gateway || hub || !anyHub) && d.view.Known(v) {
-			keys = append(keys, v)
-		}
-		if len(keys) == maxHolders {
-			break
+	gateway, near := r.NearestAnchor(key)
+	switch {
+	case len(hubs) == 0:
+		hubs = r.Anchors(key)
+	case r.Format() < rankedFormat:
+		hubs = d.formerHolders(key, hubs)
+	case near && !d.vouches(key):
+		hubs = AppendNew([]wire.Key{gateway}, d.Rank(key, hubs)...)
+	default:
+		hubs = d.Rank(key, hubs)
+	}
+	for i := 0; i < len(hubs) && len(keys) < maxHolders; i++ {
+		if hubs[i] != key && d.view.Known(hubs[i]) {
+			keys = append(keys, hubs[i])
 		}
 	}
 	return keys
+}
+
+// Before rankedFormat a mesh may have devices of release 66a9f5b0, which publish and look up by formerHolders.
+const rankedFormat = 6
+
+func (d *Directory) formerHolders(key wire.Key, hubs []wire.Key) []wire.Key {
+	if first, ok := d.view.Roster.FirstAnchor(key); ok && !d.vouches(key) {
+		hubs = AppendNew(hubs, first)
+	}
+	return d.view.Roster.AnchorsAmong(key, hubs)
 }
 
 func (d *Directory) isHub() bool { return d.voucher && d.own.record != nil && d.own.record.Open }

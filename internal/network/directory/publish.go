@@ -77,8 +77,8 @@ func (d *Directory) takeTurn() {
 	}
 }
 
-// audience lists those that should hold this device's record. A voucher's spreads from its sources and followers, and it also tells
-// those in its invitation, so that a new organisation has somewhere to meet. So does a device that holds no log
+// audience lists those that should hold this device's record. A voucher's goes to its sources and followers. If it is news it also
+// goes to those in the invitation, so that a new organisation has somewhere to meet. So does that of a device that holds no log
 // yet: it is ignored until its key is admitted, which shows if a clone was admitted in its place.
 func (d *Directory) audience() []wire.Key {
 	sources := lists.Filter(d.links.Sources, d.view.Known)
@@ -88,7 +88,10 @@ func (d *Directory) audience() []wire.Key {
 	case !d.view.Known(d.cfg.Key):
 		return nil
 	case d.vouches(d.cfg.Key):
-		return AppendNew(sources, slices.Concat(lists.Filter(d.hinted, d.view.IsVoucher), lists.Filter(d.links.Followers, d.view.Known))...)
+		if d.isNews(d.own.record) {
+			sources = AppendNew(sources, lists.Filter(d.hinted, d.view.IsVoucher)...)
+		}
+		return AppendNew(sources, lists.Filter(d.links.Followers, d.view.Known)...)
 	}
 	var keys []wire.Key
 	answering := 0

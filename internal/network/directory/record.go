@@ -120,7 +120,7 @@ func (d *Directory) ReceiveRecords(from wire.Key, body []byte) error {
 		d.fetchPassedOver(from, message.Compare)
 	}
 	for _, r := range message.List {
-		if err := d.take(from, &r); err != nil {
+		if err := d.take(from, &r, !message.Publish && message.Echo == 0); err != nil {
 			return err
 		}
 	}
@@ -137,7 +137,8 @@ func (d *Directory) ReceiveRecords(from wire.Key, body []byte) error {
 	return nil
 }
 
-func (d *Directory) take(from wire.Key, r *record) error {
+// take is told whether the sender has passed the record on as news.
+func (d *Directory) take(from wire.Key, r *record, passedOn bool) error {
 	if r.Key == d.cfg.Key {
 		return d.takeOwn(r)
 	}
@@ -153,20 +154,24 @@ func (d *Directory) take(from wire.Key, r *record) error {
 	d.entry(r.Key).record = r
 	d.SetOpen(r.Key, r.Open)
 	d.Out.Learned = append(d.Out.Learned, r.Key)
-	d.Out.Changed = d.Out.Changed || voucher && old == nil || d.isServer(r.Key) != wasServer
+	d.Out.Changed = d.Out.Changed || voucher && old == nil && d.isNews(r) || d.isServer(r.Key) != wasServer
 	d.unsaved = d.unsaved || voucher || r.Key == from
 	if d.passedOver(r.Key) {
 		d.notePassedOver(r.Key)
 	}
-	if voucher {
+	restarted := old != nil && old.Run != r.Run
+	// A hub that has restarted may have lost the records that it held, and their devices hear of that this way.
+	if spreads := passedOn || restarted && r.Open; voucher && (spreads || d.isNews(r) || d.isNews(old)) {
 		d.passOn(news{key: r.Key, from: from, ofHub: r.Open || wasOpen})
 	}
 	// After a restart nobody hears this. A second daemon with the same key answers back.
-	if old != nil && old.Run != r.Run {
+	if restarted {
 		if r.Over == old.Run && old.Over == r.Run {
 			d.noteTwin(r.Key)
 		}
 		d.tell(r.Key, ToPublisher, records{List: []record{*r}})
+	}
+	if restarted || old == nil && passedOn && d.Listed(r.Key) {
 		d.republish(r.Key)
 	}
 	return nil

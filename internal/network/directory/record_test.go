@@ -57,7 +57,7 @@ func TestAHubThatLosesItsSeatIsRememberedThroughARestart(t *testing.T) {
 	d := alone()
 	d.At(0, &view.View{Self: self.Public(), Roster: before})
 	d.cfg.Verify = func(wire.Claim) bool { return true }
-	err := d.take(other.Public(), &record{Location: Location{Key: other.Public(), Seq: 1, Open: true}})
+	err := d.take(other.Public(), &record{Location: Location{Key: other.Public(), Seq: 1, Open: true}}, false)
 	if err != nil || d.FormerHubs() != nil {
 		t.Fatalf("a hub is a former one: %v", err)
 	}

@@ -12,8 +12,8 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// Every device holds every hub's record, so that it can look for any of them. A hub holds every voucher's, so
-// that it can pass messages on. A new record is passed on over the links, and comparisons repair what that misses.
+// Every device must know where every hub is, so that it can look for any of them. A hub must know every voucher's hubs, so that
+// it can pass messages on. A record that is news is passed on over the links, and comparisons repair what that misses.
 
 // news is a voucher whose record has changed, and who said so.
 type news struct {
@@ -62,7 +62,7 @@ func (d *Directory) leavesToOthers(follower wire.Key) bool {
 	return l == nil || slices.Index(l.Homes, d.cfg.Key) != 0
 }
 
-// A comparison lists the vouchers' records that its sender holds.
+// A comparison lists the vouchers' records that its sender holds as news.
 type comparison struct {
 	Held []edition
 	// All asks for those of vouchers behind NAT too.
@@ -85,11 +85,11 @@ func (d *Directory) compare() (next time.Duration) {
 	if d.refresh.Take(d.now, timing.PublishFirst, timing.Refresh) {
 		c := &comparison{All: d.isHub() || len(d.Reachable()) == 0}
 		for _, key := range slices.Concat(d.comparable(c.All), d.allPassedOver()) {
-			switch l := d.Location(key); {
+			switch r := d.get(key).record; {
 			case !c.All && !d.Open(key), key == d.cfg.Key:
-			case l != nil:
-				c.Held = append(c.Held, edition{ID: packet.IDOf(key), Seq: l.Seq})
-			case d.Open(key): // by the invitation's word alone
+			case d.isNews(r):
+				c.Held = append(c.Held, edition{ID: packet.IDOf(key), Seq: r.Seq})
+			case d.Open(key) && !d.Listed(key): // by the invitation's word alone
 				c.Held = append(c.Held, edition{ID: packet.IDOf(key)})
 			}
 		}
@@ -117,10 +117,12 @@ func (d *Directory) beyond(c *comparison) (list []record) {
 		theirs[e.ID] = e.Seq
 	}
 	for _, key := range slices.Concat(d.askedFor(c), d.allPassedOver()) {
-		seq, listed := theirs[packet.IDOf(key)]
+		seq, named := theirs[packet.IDOf(key)]
 		r := d.held(key)
-		newer := r != nil && r.Seq > seq
-		if newer && (listed || c.All || r.Open) {
+		if r == nil || r.Seq <= seq {
+			continue
+		}
+		if concerned := c.All || r.Open; named || concerned && d.isNews(r) {
 			list = append(list, *r)
 		}
 	}

@@ -266,7 +266,7 @@ func (m *Mesh) tell() {
 	chosen := m.chosen
 	m.mu.Unlock()
 	m.cfg.Port.SetLinks(chosen.Links)
-	m.cfg.Handler.Survey(chosen.ForReplica(m.around, m.cfg.View().Roster.Panel()))
+	m.cfg.Handler.Survey(chosen.ForReplica(m.around, m.cfg.View().Roster))
 }
 
 func signal(c chan struct{}) {

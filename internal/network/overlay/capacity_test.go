@@ -47,7 +47,8 @@ func TestCallersFollowTheHubsUplinks(t *testing.T) {
 	}
 	d := w.devices[20]
 	named := w.devices[5].key
-	if hubs := d.told.ForReplica(d.ev.Around, []wire.Key{named}).Duty.Hubs; hubs[0] != named || hubs[1] != w.devices[1].key || hubs[11] != w.devices[0].key {
+	withPanel, _ := w.roster.Apply(roster.Change{Format: roster.LatestFormat}, roster.Change{Panel: &[]wire.Key{named}})
+	if hubs := d.told.ForReplica(d.ev.Around, withPanel).Duty.Hubs; hubs[0] != named || hubs[1] != w.devices[1].key || hubs[11] != w.devices[0].key {
 		t.Error("duties do not go to the named hub, then to the wide one, and last to the thin one")
 	}
 }

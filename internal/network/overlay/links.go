@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/choice"
@@ -28,8 +29,8 @@ type Links struct {
 	Congested bool
 }
 
-// ForReplica returns what the replica is to know of a device's place. named lists the hubs that the admins chose for duties.
-func (l Links) ForReplica(around Surroundings, named []wire.Key) lease.Surroundings {
+// ForReplica returns what the replica is to know of a device's place.
+func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundings {
 	answering := lists.Without(around.Hubs, l.Silent)
 	slices.SortFunc(answering, wire.Key.Compare)
 	nearby := around.Nearby
@@ -37,7 +38,7 @@ func (l Links) ForReplica(around Surroundings, named []wire.Key) lease.Surroundi
 		nearby = lists.Without(nearby, l.Silent)
 	}
 	return lease.Surroundings{
-		Sources: l.Sources, Followers: l.Followers, Hubs: answering, Duty: hubs.Duty(answering, named, around.Uplinks),
+		Sources: l.Sources, Followers: l.Followers, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
 		Tier: l.Tier, Above: l.Above, Congested: l.Congested,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),

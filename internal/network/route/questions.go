@@ -70,6 +70,9 @@ func (n *Node) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPo
 	if l := n.ev.Dir.Location(key); l != nil {
 		return l.Advertised, l.Addrs
 	}
+	if hub, listed := n.ev.View.Roster.Hub(key); listed { // had it moved, its record would be here
+		return hub.Endpoints, nil
+	}
 	return n.ev.Dir.Endpoints(key), nil
 }
 

@@ -78,7 +78,7 @@ func BenchmarkJudging(b *testing.B) {
 			plan := must(must(scenario.Load("../../../scenarios/" + size.scenario + ".yaml")).Plan())
 			l := &Lab{Plan: plan, machine: plan.Share(size.machines)}
 			l.options.Machines = slices.Grow(l.options.Machines, size.machines)[:size.machines]
-			must(0, l.makeHistory(false))
+			must(0, l.makeHistory(nil, false))
 			judgeInvented(b, l, l.emptyRecord().Header)
 			runtime.KeepAlive(l)
 		})
@@ -155,7 +155,7 @@ traffic: [{kind: probes, every: 1s}]
 steps: [{at: 5s, do: remove, on: clinic4-2}]
 duration: 60s`))).Plan())
 	l := &Lab{Plan: plan, machine: plan.Share(3), options: Options{Machines: wan.Loopback(3)}}
-	must(0, l.makeHistory(false))
+	must(0, l.makeHistory(nil, false))
 	var report *check.Report
 	var running sync.WaitGroup
 	for i := range 3 {

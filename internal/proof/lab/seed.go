@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,12 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/people/adminkey"
 	"qmesh/internal/proof/lab/record"
@@ -40,7 +43,7 @@ func (l *Lab) template(d *scenario.Device) string {
 // seed writes the state of an organisation that has been running for a while.
 func (l *Lab) seed(ctx context.Context) error {
 	l.options.Progress("making a history of %d entries, and the state of %d devices", l.Plan.History.Entries, len(l.nodes))
-	if err := l.makeHistory(true); err != nil {
+	if err := l.makeHistory(l.listedHubs(), true); err != nil {
 		return err
 	}
 	for _, admin := range l.Plan.AdminNames {
@@ -72,7 +75,7 @@ func (l *Lab) install(n *node) error {
 }
 
 // makeHistory builds the log, and stops wherever some device's copy ends.
-func (l *Lab) makeHistory(writeTemplates bool) error {
+func (l *Lab) makeHistory(hubs []roster.Hub, writeTemplates bool) error {
 	spec := chaintest.Spec{Seed: l.Plan.Seed, Admins: l.Plan.Admins, Lease: l.Plan.Lease, Format: l.options.Format}
 	if l.Plan.Quorum != l.Plan.Admins/2+1 {
 		spec.K = l.Plan.Quorum
@@ -82,6 +85,9 @@ func (l *Lab) makeHistory(writeTemplates bool) error {
 		if stops = append(stops, d.Behind); !d.Joining {
 			spec.Devices = append(spec.Devices, chaintest.Device{Name: d.Name, Networks: d.Networks, Voucher: d.Voucher})
 		}
+	}
+	if len(hubs) > 0 {
+		spec.Extra = []roster.Change{{AddHubs: hubs}}
 	}
 	slices.Sort(stops)
 	stops = slices.Compact(stops)
@@ -107,6 +113,18 @@ func (l *Lab) makeHistory(writeTemplates bool) error {
 		}
 	}
 	return nil
+}
+
+// listedHubs returns the hubs that the first entry lists, as `qmesh hub add --all` would.
+func (l *Lab) listedHubs() (listed []roster.Hub) {
+	const usualWeight, firstFormat = 20, 6
+	if l.Plan.UnlistedHubs || cmp.Or(l.options.Format, roster.LatestFormat) < firstFormat {
+		return nil
+	}
+	for _, h := range lists.Filter(l.hubs(), func(h hub) bool { return !h.Joining }) {
+		listed = append(listed, roster.Hub{Key: h.key, Endpoints: l.endpoints(h.Device), Weight: usualWeight})
+	}
+	return listed
 }
 
 // enrolLogged adds the members that have no daemon.

@@ -199,6 +199,7 @@ func (c *Chooser) Links() directory.Links {
 		Sources:   slices.Concat(answering(peers.Reserve), peers.Keys(c.place.Sources, (*peers.Peer).Answering), answering(peers.Guest)),
 		Followers: peers.Keys(all, c.peers.Follows),
 		Silent:    peers.Keys(all, c.missed),
+		Awaited:   peers.Keys(c.place.Far, func(p *peers.Peer) bool { return p.Best && !p.Answering() }),
 		Border:    c.place.Border || slices.ContainsFunc(c.place.Far, (*peers.Peer).Linked),
 	}
 }

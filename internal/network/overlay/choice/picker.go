@@ -4,8 +4,8 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/rendezvous"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/event"
-	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/overlay/place"
 )
@@ -55,5 +55,5 @@ func (k picker) shuffled(keys []wire.Key) []wire.Key {
 
 // ranked puts the usable hubs in the order that a key gives them.
 func (k picker) ranked(seed wire.Key, keys []wire.Key) []wire.Key {
-	return hubs.Rank(seed, k.ev.Usable(keys), k.ev.Around.Uplinks)
+	return directory.Ranking{Roster: k.ev.View.Roster, Uplinks: k.ev.Around.Uplinks}.For(seed, k.ev.Usable(keys))
 }

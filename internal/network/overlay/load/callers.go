@@ -6,7 +6,6 @@ import (
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/event"
-	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/peers"
 )
 
@@ -51,7 +50,7 @@ func (c *Callers) IsSurplus(p *peers.Peer) bool { return *c.surplus.Read(p.Slot)
 
 // room falls with the uplink, or the wide hubs would send their surplus to the thin ones.
 func (c *Callers) room() int {
-	bears := cmp.Or(c.ev.Around.Uplinks[c.ev.View.Self], hubs.WidestUplink) / perCaller
+	bears := cmp.Or(c.ev.Around.Uplinks[c.ev.View.Self], directory.WidestUplink) / perCaller
 	return min(cmp.Or(c.Most, MostCallers), int(bears))
 }
 

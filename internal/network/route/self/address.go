@@ -120,13 +120,17 @@ func (a *Address) SeenBy(p *peers.Peer, seen netip.AddrPort) (rebound bool) {
 	return rebound
 }
 
+func (a *Address) isFarHub(key wire.Key) bool { return a.ways.IsHub(key) && a.ways.OffSite(key) }
+
 // AskOutside asks a hub for this device's outside address, if that may have changed.
 func (a *Address) AskOutside() {
 	hubs, now := a.ev.Dir.Reachable(), a.ev.Now
 	if len(hubs) == 0 || now-a.seenAt <= timing.Idle/2 || now-a.askedAt <= timing.MinTimeout {
 		return
 	}
-	a.askedAt = now
+	if a.askedAt = now; slices.ContainsFunc(a.ev.Links.Sources, a.isFarHub) { // which need no new key
+		hubs = lists.Filter(a.ev.Links.Sources, a.isFarHub)
+	}
 	if hub := a.peers.Get(hubs[a.ev.Rand.IntN(len(hubs))]); hub != nil {
 		a.prober.PingPath(hub)
 		a.prober.PingAddresses(hub, true)

@@ -16,7 +16,7 @@ import (
 func (a *Address) IsOpen() bool {
 	seen := a.seen4
 	switch {
-	case a.ev.Loopback, a.advertises(isNotPrivate), a.seenUntranslated() && a.called.at(seen.Addr()):
+	case a.ev.Loopback, a.ev.Dir.Listed(a.ev.Key), a.advertises(isNotPrivate), a.seenUntranslated() && a.called.at(seen.Addr()):
 		return true
 	}
 	// A private endpoint is believed until a NAT shows.

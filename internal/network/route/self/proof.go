@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/timing"
 )
 
@@ -32,12 +33,9 @@ func newProof(proved []netip.Addr, firstRun bool) proof {
 	return proof{proved: proved, unused: firstRun}
 }
 
-// isPublic is false for IPv6, where nearly every laptop has a global address and a firewall.
-func isPublic(ip netip.Addr) bool { return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() }
-
 // setAddrs gives the device's own addresses.
 func (p *proof) setAddrs(now time.Duration, own []netip.Addr) {
-	public := lists.Filter(own, isPublic)
+	public := lists.Filter(own, directory.IsPublic)
 	switch {
 	case lists.Every(public, p.at):
 		p.contacts = nil
@@ -54,7 +52,7 @@ func (p *proof) begin(now time.Duration) {
 
 // sent notes a datagram to a host.
 func (p *proof) sent(now time.Duration, to netip.Addr) {
-	if p.unused = false; p.contacts == nil || !isPublic(to) {
+	if p.unused = false; p.contacts == nil || !directory.IsPublic(to) {
 		return
 	}
 	if len(p.contacts) == maxContacts {
@@ -74,7 +72,7 @@ func (p *proof) mayAnswer(now time.Duration, host netip.Addr, askedFor bool) boo
 
 // heard notes an authenticated datagram from beyond the LAN, and reports whether it is the proof.
 func (p *proof) heard(now time.Duration, from netip.Addr, askedFor bool) bool {
-	if p.contacts == nil || !isPublic(from) {
+	if p.contacts == nil || !directory.IsPublic(from) {
 		return false
 	}
 	if p.mayAnswer(now, from, askedFor) {

@@ -44,7 +44,9 @@ func (r *Record) Describe() {
 	}
 	ev.Open = open
 	hubs := lists.Filter(ev.Links.Sources, func(key wire.Key) bool { return ev.Dir.Open(key) && r.ways.OffSite(key) })
-	r.homes = renew(r.homes, hubs, directory.MaxHomes)
+	if len(hubs) > 0 { // with the awaited, the record need not change as they answer one by one
+		r.homes = renew(r.homes, slices.Concat(hubs, lists.Filter(ev.Links.Awaited, r.ways.OffSite)), directory.MaxHomes)
+	}
 	r.renewBorders()
 	if !ev.Links.Border || ev.IsHub() || ev.Loopback {
 		r.homes = nil
@@ -123,23 +125,15 @@ func (r *Record) findOwnWayOut() bool {
 	return false
 }
 
-// Hubs lists the vouchers that say that anyone can reach them, this device included.
-// The order is the log's, but that those with a TCP endpoint come first.
-func (r *Record) Hubs() (hubs []wire.Key) {
-	var rest []wire.Key
+// Hubs lists the vouchers that anyone can reach, this device included, in the order in which it ranks them. So the callers of
+// a dead hub all look in different places. But the first that has a TCP endpoint leads, in case this network passes nothing else.
+func (r *Record) Hubs() []wire.Key {
 	ev := r.ev
-	for _, key := range lists.Filter(ev.Dir.OpenOrSelf(), ev.View.Roster.Authority().IsVoucher) {
-		open, endpoints := ev.Dir.Open(key), ev.Dir.Endpoints(key)
-		if key == ev.Key {
-			open, endpoints = r.address.IsOpen(), r.address.endpoints
-		}
-		switch {
-		case !open, ev.View.IsBarred(key):
-		case directory.OffersTCP(endpoints):
-			hubs = append(hubs, key)
-		default:
-			rest = append(rest, key)
-		}
+	hubs := ev.Dir.Rank(ev.Key, lists.Filter(ev.Dir.OpenOrSelf(), func(key wire.Key) bool {
+		return ev.View.Roster.Authority().IsVoucher(key) && !ev.View.IsBarred(key) && (key != ev.Key || r.address.IsOpen())
+	}))
+	if i := slices.IndexFunc(hubs, func(key wire.Key) bool { return directory.OffersTCP(ev.Dir.Endpoints(key)) }); i > 0 {
+		return slices.Concat(hubs[i:i+1], hubs[:i], hubs[i+1:])
 	}
-	return append(hubs, rest...)
+	return hubs
 }

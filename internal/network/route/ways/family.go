@@ -36,11 +36,15 @@ func (f families) orBoth() families {
 	return f
 }
 
-// familiesOf goes by the addresses that a device has found for itself.
+// familiesOf goes by the addresses that a device has found for itself. Without a listed hub's record, it goes by the log.
 func (m *Map) familiesOf(key wire.Key) (f families) {
 	if l := m.ev.Dir.Location(key); l != nil {
 		for _, addr := range l.Addrs {
 			f |= familyOf(addr.Addr())
+		}
+	} else if m.ev.Dir.Listed(key) {
+		for _, place := range m.ev.Dir.Places(key) {
+			f |= familyOf(place.Addr.Addr())
 		}
 	}
 	return f.orBoth()

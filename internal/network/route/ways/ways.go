@@ -54,7 +54,7 @@ func (m *Map) To(key wire.Key) (ways []Way, missing []wire.Key) {
 					ways = append(ways, Way{home, border})
 				}
 			}
-			if !m.IsHub(border) { // every device is told of a hub's record
+			if !m.IsHub(border) { // every device knows where a hub is
 				missing = append(missing, border)
 			}
 		}
@@ -73,11 +73,7 @@ func (m *Map) IsHub(key wire.Key) bool { return m.ev.View.IsVoucher(key) && m.ev
 // Homes lists the hubs that a device links to, but for this one. Those that are silent count only
 // if all are, since a neighbour or another hub may reach what this device cannot.
 func (m *Map) Homes(key wire.Key) []wire.Key {
-	l := m.ev.Dir.Location(key)
-	if l == nil {
-		return nil
-	}
-	homes := lists.Filter(l.Homes, m.mayRelay)
+	homes := lists.Filter(m.ev.Dir.Homes(key), m.mayRelay)
 	if answering := lists.Without(homes, m.ev.Links.Silent); len(answering) > 0 {
 		return answering
 	}

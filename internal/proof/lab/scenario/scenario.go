@@ -49,6 +49,8 @@ type Scenario struct {
 
 	// ColdStart starts every daemon at once, instead of the gateways first.
 	ColdStart bool `yaml:"cold_start"`
+	// UnlistedHubs leaves the hubs out of the log, so that they are known only by their own records.
+	UnlistedHubs bool `yaml:"unlisted_hubs"`
 
 	Traffic []Traffic `yaml:"traffic"`
 	Steps   []Step    `yaml:"steps"`

@@ -258,6 +258,9 @@ func (w *world) enrol(lease time.Duration) {
 	if w.panel != nil {
 		spec.Extra = []roster.Change{{Panel: &w.panel}}
 	}
+	if listed := w.listHubs(); listed != nil {
+		spec.Extra = append(spec.Extra, roster.Change{AddHubs: listed})
+	}
 	if w.rosters == nil {
 		w.org = chaintest.New(spec)
 	} else {
@@ -268,6 +271,23 @@ func (w *world) enrol(lease time.Duration) {
 	for _, s := range w.seats {
 		s.disk.Write(disks[s.Voucher])
 	}
+}
+
+// listHubs returns what the log says of the hubs. That goes by the seed's remainder, and draws nothing, so it changes no fault.
+// A quarter of the logs list none, a quarter leave out the last hub, and a quarter have that one at an address which it has left.
+func (w *world) listHubs() (listed []roster.Hub) {
+	for _, hub := range w.hubs {
+		listed = append(listed, roster.Hub{Key: hub.Key, Endpoints: hub.Advertise, Weight: uint32(cmp.Or(hub.declared/1000, 20))})
+	}
+	switch last := len(listed) - 1; w.Seed % 4 {
+	case 0:
+		return nil
+	case 2:
+		listed = listed[:last]
+	case 3:
+		listed[last].Endpoints = []string{"192.0.2.1:7100"}
+	}
+	return listed
 }
 
 // sign returns the file in which the admins hand a device an order. It has an entry too, for all the orders that

@@ -136,7 +136,7 @@ func (d *stack) survey() {
 
 // tell gives the replica its surroundings.
 func (d *stack) tell() {
-	d.replica.Survey(d.clock(), d.chosen.ForReplica(d.around, d.view.Roster.Panel()))
+	d.replica.Survey(d.clock(), d.chosen.ForReplica(d.around, d.view.Roster))
 	d.serveReplica()
 }
 
