@@ -107,12 +107,25 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 	switch {
 	case enlisted && !l.ev.Near(p.Key): // when an uplink returns, all that were looking find the hubs before they hear that the borders have
 		return timing.Rejoin
+	case l.onlyMovesBack(p): // after a fault all would at once, over uplinks that are still catching up
+		return timing.Steady + p.Share(timing.Linger)
 	case l.hubs.Has(p.Key) && l.mayLackHubs():
 		return timing.Steady
 	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
 		return 0
 	}
 	return timing.Steady
+}
+
+// onlyMovesBack reports whether a link to a hub would replace one to a sound hub, so that the device has as many as it wants meanwhile.
+func (l *Linker) onlyMovesBack(p *peers.Peer) bool {
+	if p.Role != peers.Source || !l.hubs.HasOffSite(p.Key) || l.hubs.HasSelf() {
+		return false
+	}
+	missing := peers.Count(l.place.Far, func(hub *peers.Peer) bool { return hub.Linkable && hub.Link() == peers.Unlinked })
+	return missing <= peers.Count(l.hubs.Others(), func(hub *peers.Peer) bool {
+		return hub.Link() == peers.Outbound && !hub.Linkable && l.peers.Sound(hub)
+	})
 }
 
 // goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.

@@ -50,17 +50,18 @@ func (s *Spares) wantsOne(lost bool) bool {
 	return alone && s.ev.Member() && !s.ev.View.Attended && !lost
 }
 
-// unlink follows the choice of sources. The link goes to the first hub, and to the next as well if that one has had time to take it.
+// unlink follows the choice of sources. A link that stands is kept. A new one goes to the first hub, and to the next as well if that one has had time to take it.
 func (s *Spares) unlink(lost bool) {
 	if !s.wantsOne(lost) {
 		return
 	}
 	var enough bool
-	for _, hub := range s.place.Far {
-		if enough {
+	kept := slices.IndexFunc(s.place.Far, (*peers.Peer).Linked)
+	for i, hub := range s.place.Far {
+		if enough || i < kept {
 			hub.Linkable = hub.Said.Older || s.ev.Now < s.gaps.Read(hub.Slot).linkUntil // release 66a9f5b0 gives no length
 		}
-		enough = enough || hub.Linked() || s.ev.Now < hub.WantedAt+timing.Chores
+		enough = enough || i == kept || kept < 0 && s.ev.Now < hub.WantedAt+timing.Chores
 	}
 }
 
@@ -93,7 +94,9 @@ func (s *Spares) Tend() {
 	for _, hub := range ahead {
 		if g := s.gaps.Edit(hub.Slot); !g.doubted && s.ev.Due(g.since+timing.Round) {
 			g.doubted = true
-			s.peers.Prompt(s.place.Far[0])
+			for _, linked := range lists.Filter(s.place.Far, (*peers.Peer).Linked) {
+				s.peers.Prompt(linked)
+			}
 		}
 	}
 	if lasting := lists.Filter(ahead, s.hasLasted); len(lasting) > 0 {

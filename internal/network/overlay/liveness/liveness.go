@@ -92,6 +92,8 @@ func (m *Monitor) NextAsk(p *peers.Peer) time.Duration {
 		if m.orders.MayHaveMissed(p) {
 			at = p.AskedAt() + max(m.peers.Timeout(p), timing.Round, (p.AskedAt()-p.OwedSince())/4)
 		}
+	case p.Link() == peers.Outbound: // it stands in for a link that is yet to be made
+		at = max(p.LastSign(), p.AskedAt()) + timing.IdleCheck
 	case p.Linked(): // the other end minds this link
 		at = max(p.LastSign(), p.AskedAt()) + timing.Idle
 	}
