@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/replica"
@@ -100,12 +102,13 @@ func (d *Daemon) Devices(ctx context.Context) ([]api.Device, error) {
 }
 
 // Endpoints implements api.Service.
-func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoints, err error) {
+func (d *Daemon) Endpoints(ctx context.Context, device string) (found api.Endpoints, err error) {
 	v := d.View()
 	m, err := member(v.Roster, device)
 	switch {
 	case err != nil:
 	case d.mux != nil:
+		d.fetchRecord(ctx, m.Key)
 		found.Announced, found.Own = d.mux.AddressesOf(m.Key)
 		around := d.mux.Surroundings()
 		found.Hub, found.UplinkKbits = slices.Contains(around.Hubs, m.Key), uint32(around.Uplinks[m.Key])
@@ -115,6 +118,15 @@ func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoint
 		err = api.ErrNotRunning
 	}
 	return found, err
+}
+
+// fetchRecord waits a little for a listed hub's record, since the log has neither its addresses on its LAN nor its uplink.
+func (d *Daemon) fetchRecord(ctx context.Context, hub wire.Key) {
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	for pause := 25 * time.Millisecond; d.mux.FetchRecord(hub) && wait.For(ctx, pause) == nil; {
+		pause *= 2
+	}
 }
 
 // AddPeer implements api.Service.

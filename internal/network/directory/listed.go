@@ -25,6 +25,14 @@ func (d *Directory) listing(key wire.Key) []string {
 	return hub.Endpoints
 }
 
+// Fetch asks a listed hub for its record, unless that is held, and reports whether it had to.
+func (d *Directory) Fetch(hub wire.Key) (asked bool) {
+	if asked = d.Listed(hub) && hub != d.cfg.Key && d.Location(hub) == nil; asked {
+		d.ask(hub, want{Key: hub})
+	}
+	return asked
+}
+
 // isNews takes a voucher's record, or nil.
 func (d *Directory) isNews(r *record) bool {
 	switch {

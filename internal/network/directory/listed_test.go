@@ -117,6 +117,15 @@ func TestADeviceKnowsEveryListedHubAndVerifiesOnlyItsOwn(t *testing.T) {
 	}
 }
 
+func TestAListedHubsRecordIsFetchedOnDemand(t *testing.T) {
+	m := newMesh(t, rankedFormat)
+	hub := m.stranger().cfg.Key
+	asked := m.laptop.Fetch(hub)
+	if m.settle(); !asked || m.laptop.Location(hub) == nil || m.laptop.Fetch(hub) {
+		t.Errorf("asked: %t, and it holds %v", asked, m.laptop.Location(hub))
+	}
+}
+
 func TestHubsAreToldOfAGatewayOnlyIfItLeavesItsUsualHubs(t *testing.T) {
 	m := newMesh(t, rankedFormat)
 	key, ranking := m.gateway.cfg.Key, m.ranking(m.gateway)

@@ -76,6 +76,11 @@ func (n *Node) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPo
 	return n.ev.Dir.Endpoints(key), nil
 }
 
+// FetchRecord is directory.Directory.Fetch.
+func (n *Node) FetchRecord(now time.Duration, hub wire.Key) (asked bool) {
+	return n.At(now).ev.Dir.Fetch(hub)
+}
+
 // Stats returns the counters.
 func (n *Node) Stats() Stats {
 	ev := n.ev

@@ -3,6 +3,7 @@ package transport
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/wire"
 )
@@ -13,4 +14,10 @@ func (m *Mux) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPor
 	defer m.mu.Unlock()
 	announced, own = m.node.At(m.now()).AddressesOf(key)
 	return slices.Clone(announced), slices.Clone(own)
+}
+
+// FetchRecord is route.Node's.
+func (m *Mux) FetchRecord(hub wire.Key) (asked bool) {
+	m.step(func(now time.Duration) { asked = m.node.FetchRecord(now, hub) })
+	return asked
 }
