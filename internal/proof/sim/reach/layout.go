@@ -273,18 +273,20 @@ func (w *world) enrol(lease time.Duration) {
 	}
 }
 
-// listHubs returns what the log says of the hubs. That goes by the seed's remainder, and draws nothing, so it changes no fault.
-// A quarter of the logs list none, a quarter leave out the last hub, and a quarter have that one at an address which it has left.
+// ListedFrom is the first seed whose log lists the hubs. A third of those leave out the last, and a third have it at an address that it has left.
+const ListedFrom = 1_000_000
+
 func (w *world) listHubs() (listed []roster.Hub) {
+	if w.Seed < ListedFrom {
+		return nil
+	}
 	for _, hub := range w.hubs {
 		listed = append(listed, roster.Hub{Key: hub.Key, Endpoints: hub.Advertise, Weight: uint32(cmp.Or(hub.declared/1000, 20))})
 	}
-	switch last := len(listed) - 1; w.Seed % 4 {
+	switch last := len(listed) - 1; w.Seed % 3 {
 	case 0:
-		return nil
-	case 2:
 		listed = listed[:last]
-	case 3:
+	case 2:
 		listed[last].Endpoints = []string{"192.0.2.1:7100"}
 	}
 	return listed

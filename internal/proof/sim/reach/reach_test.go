@@ -51,6 +51,18 @@ func TestOrdersReachEveryConnectedDevice(t *testing.T) {
 	}
 }
 
+func TestOrdersReachEveryConnectedDeviceThroughListedHubs(t *testing.T) {
+	t.Parallel()
+	s := Batch(ListedFrom, ListedFrom+45, 4, Options{Design: Shipped, Size: Tiny}, func(r Result) {
+		if r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[NATEntries]+r.Misses[NoCrash] != "" {
+			t.Error(r)
+		}
+	})
+	if s.Faults["gateways lie"] == 0 || s.Faults["gateways die"] == 0 {
+		t.Errorf("the faults were %v", s.Faults)
+	}
+}
+
 func TestTheMeshRecoversFromAStormAndAStall(t *testing.T) {
 	for _, fault := range []string{"sites reboot", "hubs stall"} {
 		for _, lease := range []time.Duration{2 * time.Minute, 48 * time.Hour} {
