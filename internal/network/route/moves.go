@@ -67,7 +67,7 @@ func (n *Node) gained() {
 // SetLinks says which peers this device hears from anyway. Control traffic goes by them.
 func (n *Node) SetLinks(now time.Duration, l Links) {
 	ev, was := n.At(now).ev, n.ev.Links
-	if !slices.Equal(l.Sources, was.Sources) || l.Border != was.Border {
+	if !slices.Equal(l.Sources, was.Sources) || !slices.Equal(l.Awaited, was.Awaited) || l.Border != was.Border {
 		ev.Review(0)
 	}
 	ev.Links, ev.Silent = l, lists.Set(l.Silent)

@@ -22,7 +22,7 @@ type Record struct {
 	uplink  directory.Kbits
 	source  func(netip.AddrPort) netip.Addr
 
-	homes, borders []wire.Key
+	homes, awaited, borders []wire.Key
 	// displaceAt is when borders gives up one that is no longer on offer, or 0.
 	displaceAt time.Duration
 	ownWayOut  bool
@@ -44,9 +44,7 @@ func (r *Record) Describe() {
 	}
 	ev.Open = open
 	hubs := lists.Filter(ev.Links.Sources, func(key wire.Key) bool { return ev.Dir.Open(key) && r.ways.OffSite(key) })
-	if len(hubs) > 0 { // with the awaited, the record need not change as they answer one by one
-		r.homes = renew(r.homes, slices.Concat(hubs, lists.Filter(ev.Links.Awaited, r.ways.OffSite)), directory.MaxHomes)
-	}
+	r.renewHomes(hubs)
 	r.renewBorders()
 	if !ev.Links.Border || ev.IsHub() || ev.Loopback {
 		r.homes = nil
@@ -60,6 +58,16 @@ func (r *Record) Describe() {
 		l.Uplink = r.uplink
 	}
 	ev.ChoresAt = min(ev.ChoresAt, ev.Dir.Describe(l))
+}
+
+// renewHomes takes the hubs that answer. Once one does, the awaited ones count until they fall silent, so that the record need not change as they answer one by one.
+func (r *Record) renewHomes(hubs []wire.Key) {
+	awaited := lists.Filter(r.ev.Links.Awaited, r.ways.OffSite)
+	offered := slices.Concat(hubs, awaited)
+	r.homes, r.awaited = lists.Without(r.homes, lists.Without(r.awaited, offered)), awaited
+	if len(hubs) > 0 {
+		r.homes = renew(r.homes, offered, directory.MaxHomes)
+	}
 }
 
 // renewBorders waits before it displaces any, since after an outage they return one by one.
