@@ -33,11 +33,13 @@ type Linker struct {
 	load  Load
 
 	dials *column.Column[timing.Backoff]
+	// missed marks the hubs that have been passed over since their last link.
+	missed *column.Column[bool]
 }
 
 // NewLinker returns one that has dialled nobody.
 func NewLinker(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, load Load) *Linker {
-	return &Linker{ev: ev, peers: table, hubs: list, place: at, load: load, dials: column.New(&table.Slots, timing.Backoff{})}
+	return &Linker{ev: ev, peers: table, hubs: list, place: at, load: load, dials: column.New(&table.Slots, timing.Backoff{}), missed: column.New(&table.Slots, false)}
 }
 
 // ShouldHangUp reports whether a peer has a link, and has been replaced, has long been silent or is barred.
@@ -76,6 +78,11 @@ func (l *Linker) Unlinking(p *peers.Peer) {
 
 // TakeDial reports whether to dial a peer now, as it is wanted and answers. enlisted is Needs.Enlisted.
 func (l *Linker) TakeDial(p *peers.Peer, enlisted bool) bool {
+	if p.Role == peers.PassedOver && l.hubs.HasOffSite(p.Key) {
+		*l.missed.Edit(p.Slot) = true
+	} else if p.Linked() && *l.missed.Read(p.Slot) {
+		l.missed.Reset(p.Slot)
+	}
 	if missing := p.Linkable && p.Link() == peers.Unlinked; !missing || !l.isThere(p) || !l.hasRoom(p) {
 		return false
 	}
@@ -117,15 +124,20 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 	return timing.Steady
 }
 
-// onlyMovesBack reports whether a link to a hub would replace one to a sound hub, so that the device has as many as it wants meanwhile.
+// onlyMovesBack reports whether a hub is back from a silence, and the links that were made in its place still lead to M sound hubs.
 func (l *Linker) onlyMovesBack(p *peers.Peer) bool {
-	if p.Role != peers.Source || !l.hubs.HasOffSite(p.Key) || l.hubs.HasSelf() {
+	if p.Role != peers.Source || l.hubs.HasSelf() || !*l.missed.Read(p.Slot) {
 		return false
 	}
-	missing := peers.Count(l.place.Far, func(hub *peers.Peer) bool { return hub.Linkable && hub.Link() == peers.Unlinked })
-	return missing <= peers.Count(l.hubs.Others(), func(hub *peers.Peer) bool {
-		return hub.Link() == peers.Outbound && !hub.Linkable && l.peers.Sound(hub)
-	})
+	var linked, standIns int
+	for _, hub := range l.hubs.Others() {
+		if hub.Link() == peers.Outbound && l.peers.Sound(hub) {
+			if linked++; !hub.Linkable {
+				standIns++
+			}
+		}
+	}
+	return standIns > 0 && linked >= l.ev.M()
 }
 
 // goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.
