@@ -187,14 +187,17 @@ func TestLinksMoveBackToAHubOverMinutes(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 8, slices.Repeat([]int{1}, 80)...)
 	hub := w.devices[0]
-	callers := len(hub.links)
+	linked := func() int {
+		return len(lists.Filter(w.devices[8:], func(d *device) bool { return d.links[hub.key] }))
+	}
+	callers := linked()
 	hub.off = true
 	w.pass(time.Minute)
 	hub.off = false
 	hub.start(w.roster, w.around(hub, firstN(8)))
-	w.pass(timing.Pass + timing.Chores)
-	soon, following := len(hub.links), len(hub.told.Followers)
-	if w.pass(timing.Linger + timing.Idle); soon > callers/2 || following < callers*2/3 || len(hub.links) != callers {
-		t.Errorf("of %d callers, %d soon checked it and %d linked to it, and %d did in the end", callers, following, soon, len(hub.links))
+	w.pass(timing.Upgrade + timing.Chores)
+	soon, following := linked(), len(hub.told.Followers)
+	if w.pass(timing.Linger + timing.Idle); soon > callers/2 || following < callers || linked() != callers {
+		t.Errorf("of %d callers, %d soon checked it and %d linked to it, and %d did in the end", callers, following, soon, linked())
 	}
 }
