@@ -94,7 +94,7 @@ func regionCommand(o *reach.Options) *cobra.Command {
 	cmd.Flags().IntVar(&region.Largest, "largest", 0, "how many devices the largest site has (default: by a power law)")
 	cmd.Flags().BoolVar(&region.Undeclared, "undeclared", false, "start the hubs without --uplink")
 	cmd.Flags().DurationVar(&region.Idle, "idle", 0, "how long to count idle traffic, after as long to settle")
-	cmd.Flags().Uint64Var(&seed, "seed", 1, "decides the keys and the uplinks")
+	cmd.Flags().Uint64Var(&seed, "seed", reach.ListedFrom, "decides the keys and the uplinks; below the default, the log lists no hubs")
 	cmd.Flags().BoolVar(&trace, "trace", false, "print the progress of each simulated second")
 	return cmd
 }
@@ -121,7 +121,7 @@ func trafficCommand(out *output, o *reach.Options) *cobra.Command {
 	cmd.Flags().Float64Var(&load.Walled, "walled", 0, "the share of the sites behind NAT that have no UDP")
 	cmd.Flags().BoolVar(&load.Busy, "busy", false, "every device carries tunnel traffic")
 	cmd.Flags().DurationVar(&load.For, "for", 10*time.Minute, "how long to count, after as long to settle")
-	cmd.Flags().Uint64Var(&seed, "seed", 1, "decides the keys and the uplinks")
+	cmd.Flags().Uint64Var(&seed, "seed", reach.ListedFrom, "decides the keys and the uplinks; below the default, the log lists no hubs")
 	return cmd
 }
 
