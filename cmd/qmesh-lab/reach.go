@@ -121,7 +121,7 @@ func trafficCommand(out *output, o *reach.Options) *cobra.Command {
 	cmd.Flags().Float64Var(&load.Walled, "walled", 0, "the share of the sites behind NAT that have no UDP")
 	cmd.Flags().BoolVar(&load.Busy, "busy", false, "every device carries tunnel traffic")
 	cmd.Flags().DurationVar(&load.For, "for", 10*time.Minute, "how long to count, after as long to settle")
-	cmd.Flags().Uint64Var(&seed, "seed", reach.ListedFrom, "decides the keys and the uplinks; below the default, the log lists no hubs")
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "decides the keys and the uplinks")
 	return cmd
 }
 
