@@ -39,9 +39,9 @@ type Address struct {
 	seenAt time.Duration
 	// seenBy holds the address as each peer last reported it.
 	seenBy *column.Column[netip.Addr]
-	// askedAt paces what an outsider can prompt.
-	askedAt time.Duration
-	called  proof
+	// asks paces what an outsider can prompt. They grow rare while none is answered, as where no UDP leaves.
+	asks   timing.Backoff
+	called proof
 	// callers are the members that were last asked for a call.
 	callers []wire.Key
 }
@@ -75,7 +75,9 @@ func (a *Address) SetPrefixes(prefixes []netip.Prefix) (lost, more bool) {
 }
 
 // Moved forgets where outsiders saw this device.
-func (a *Address) Moved() { a.seen, a.seen4, a.seenAt = [2]netip.AddrPort{}, netip.AddrPort{}, 0 }
+func (a *Address) Moved() {
+	a.seen, a.seen4, a.seenAt, a.asks = [2]netip.AddrPort{}, netip.AddrPort{}, 0, timing.Backoff{}
+}
 
 // Endpoints lists those that the user gave.
 func (a *Address) Endpoints() []string { return a.endpoints }
@@ -108,7 +110,7 @@ func (a *Address) SeenBy(p *peers.Peer, seen netip.AddrPort) (rebound bool) {
 	}
 	last := a.seenBy.Edit(p.Slot)
 	rebound, *last, a.seenAt = last.IsValid() && *last != seen.Addr(), seen.Addr(), a.ev.Now
-	if seen != a.seen[0] {
+	if a.asks = (timing.Backoff{}); seen != a.seen[0] {
 		a.seen = [2]netip.AddrPort{seen, a.seen[0]}
 	}
 	if seen.Addr().Is4() {
@@ -125,10 +127,10 @@ func (a *Address) isFarHub(key wire.Key) bool { return a.ways.IsHub(key) && a.wa
 // AskOutside asks a hub for this device's outside address, if that may have changed.
 func (a *Address) AskOutside() {
 	hubs, now := a.ev.Dir.Reachable(), a.ev.Now
-	if len(hubs) == 0 || now-a.seenAt <= timing.Idle/2 || now-a.askedAt <= timing.MinTimeout {
+	if len(hubs) == 0 || now-a.seenAt <= timing.Idle/2 || !a.asks.Take(now, timing.MinTimeout, timing.Persist) {
 		return
 	}
-	if a.askedAt = now; slices.ContainsFunc(a.ev.Links.Sources, a.isFarHub) { // which need no new key
+	if slices.ContainsFunc(a.ev.Links.Sources, a.isFarHub) { // which need no new key
 		hubs = lists.Filter(a.ev.Links.Sources, a.isFarHub)
 	}
 	if hub := a.peers.Get(hubs[a.ev.Rand.IntN(len(hubs))]); hub != nil {
