@@ -148,3 +148,19 @@ func TestLaptopsThatAreOffDoNotCrowdOutAServer(t *testing.T) {
 	}
 	w.wantBarred(w.sites[1][0].sign(), Promise, server)
 }
+
+func TestOneLostCheckOfAServerSetsNobodyLooking(t *testing.T) {
+	w, server := withServer(t)
+	hub, polls := w.sites[0][0], 0
+	w.drops = func(from, to *device, s Send) bool {
+		if from == hub && to == server && s.Message.Kind == Ask && s.Message.Nonce == 0 && s.Way == Direct {
+			polls++
+			return polls == 1
+		}
+		return from == server && to == hub && !s.Message.AnswersPoll() || s.Way == Knock // it has no endpoint, and links elsewhere
+	}
+	hub.sign()
+	if seeks := w.count(timing.IdleCheck, func(_, _ *device, s Send) bool { return s.Message.Kind == Seek }); seeks > 0 || polls == 0 {
+		t.Errorf("%d seeks followed %d checks", seeks, polls)
+	}
+}

@@ -44,11 +44,11 @@ type Seeker struct {
 	poll   datagram.Poll
 
 	// unheard holds, at a hub, since when each server that differs has been asked in vain. They were last asked at askedAt, about askedOn.
-	unheard         map[wire.Key]time.Duration
-	askedOn         datagram.Digest
-	askedAt, nameAt time.Duration
-	missing         []*missing
-	calledAt        time.Duration
+	unheard                   map[wire.Key]time.Duration
+	askedOn                   datagram.Digest
+	askedAt, repeatAt, nameAt time.Duration
+	missing                   []*missing
+	calledAt                  time.Duration
 	// knocks holds the checks that are to be repeated by TCP unless they are answered, the earliest first.
 	knocks []knock
 	// spokeUpAt is when this device last answered a Seek for itself.
@@ -71,7 +71,7 @@ type missing struct {
 func New(ev *event.Context, table *peers.Table, list *hubs.List, site *place.Site, orders Orders, poll datagram.Poll) *Seeker {
 	return &Seeker{
 		ev: ev, peers: table, hubs: list, site: site, orders: orders, poll: poll,
-		unheard: map[wire.Key]time.Duration{}, askedAt: event.LongAgo, nameAt: pace.Never, calledAt: event.LongAgo, spokeUpAt: event.LongAgo,
+		unheard: map[wire.Key]time.Duration{}, askedAt: event.LongAgo, repeatAt: pace.Never, nameAt: pace.Never, calledAt: event.LongAgo, spokeUpAt: event.LongAgo,
 	}
 }
 
@@ -94,8 +94,15 @@ func (s *Seeker) mindOwn() {
 	agreed := s.orders.Agreed()
 	differing := lists.Filter(s.ev.Around.Servers, func(key wire.Key) bool { return !agreed[key] && s.ev.View.Known(key) })
 	if s.ev.Due(s.nameAt) {
-		s.nameAt = pace.Never
+		s.nameAt, s.repeatAt = pace.Never, pace.Never
 		s.seek(s.ev.View.Self, s.worthSeeking(differing))
+	}
+	if s.ev.Due(s.repeatAt) { // or one lost datagram would set the whole mesh looking
+		s.repeatAt += time.Second
+		s.ev.Wake(s.repeatAt)
+		for _, key := range lists.Filter(differing, s.hasJustFallenSilent) {
+			s.poll(key, datagram.Direct)
+		}
 	}
 	gap := timing.Pass
 	if s.askedOn != s.orders.Digest() {
@@ -105,7 +112,8 @@ func (s *Seeker) mindOwn() {
 		return
 	}
 	s.askedOn, s.askedAt, s.nameAt = s.orders.Digest(), s.ev.Now, s.ev.Now+timing.FirstPass
-	s.ev.Wake(s.nameAt)
+	s.repeatAt = s.ev.Now + time.Second
+	s.ev.Wake(s.repeatAt)
 	for _, key := range differing {
 		if _, asked := s.unheard[key]; !asked {
 			s.unheard[key] = s.ev.Now
@@ -125,6 +133,11 @@ func (s *Seeker) worthSeeking(differing []wire.Key) []wire.Key {
 	rest := lists.Among(silent, s.ev.Around.Unadvertised)
 	slices.SortStableFunc(rest, func(a, b wire.Key) int { return cmp.Compare(s.unheard[b], s.unheard[a]) })
 	return lists.Without(silent, rest[min(len(rest), maxUnadvertised):])
+}
+
+func (s *Seeker) hasJustFallenSilent(key wire.Key) bool {
+	since, unheard := s.unheard[key]
+	return unheard && s.ev.Now-since < timing.FirstPass
 }
 
 // mayBeLeased reports whether a server is silent, and has been for less than a lease.
