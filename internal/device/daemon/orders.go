@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay"
 )
 
 // ReceiveOrder runs on the port's reader, which tunnels share, so it never waits for the replica.
@@ -78,7 +79,7 @@ func (q *barQueue) take() (bars []replica.Bar) {
 func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
 	stamp := d.cfg.Clock.Now().Wall
 	if bar.Body != nil && d.mesh != nil {
-		d.spread(replica.Urgent{Body: bar.Body, From: from})
+		d.spread(replica.Urgent{Body: bar.Body, From: from, Bars: bar.Keys})
 	}
 	for i := range bar.Events {
 		bar.Events[i].Time = stamp
@@ -87,8 +88,8 @@ func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
 }
 
 func (d *Daemon) spread(u replica.Urgent) {
-	if body := d.outgoing(wire.Key{}, u.Body); body != nil {
-		d.mesh.Spread(body, u.From, u.Old, u.Suspends...)
+	if u.Body = d.outgoing(wire.Key{}, u.Body); u.Body != nil {
+		d.mesh.Spread(overlay.Order(u))
 	}
 }
 

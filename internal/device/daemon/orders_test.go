@@ -220,7 +220,7 @@ func TestCostlyMessagesHoldUpNeitherOrdersNorTheLog(t *testing.T) {
 	s.await("the laptop follows the log", func() bool { return s.laptop.View().Head == s.org.Head.Hash })
 
 	// What it has cost is no reason to ignore an order that it brings.
-	s.thief.mesh.Spread(urgent(s.order(wire.Key{2})), s.thief.key(), true)
+	s.thief.spread(replica.Urgent{Body: urgent(s.order(wire.Key{2})), From: s.thief.key(), Old: true})
 	s.await("the laptop obeys", func() bool { return s.laptop.View().IsBarred(wire.Key{2}) })
 }
 

@@ -46,6 +46,7 @@ type Port interface {
 	Try(to wire.Key, channel packet.Channel, body []byte, wide bool)
 	Knock(to wire.Key, channel packet.Channel, body []byte)
 	HandleAccepted(f func(peer wire.Key, mayBePeer bool))
+	HandleConnected(f func(peer wire.Key))
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
 	SetLinks(directory.Links)
@@ -127,6 +128,9 @@ func (m *Mesh) Start() error {
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
 	m.cfg.Port.HandleAccepted(func(hub wire.Key, mayBeHub bool) {
 		m.step(func(n *overlay.Node, now time.Duration) { n.Accepted(now, hub, mayBeHub) })
+	})
+	m.cfg.Port.HandleConnected(func(hub wire.Key) {
+		m.step(func(n *overlay.Node, now time.Duration) { n.Connected(now, hub) })
 	})
 	m.survey()
 	m.mu.Lock()
@@ -285,14 +289,14 @@ func (m *Mesh) Invite(peer wire.Key) {
 }
 
 // Spread is overlay.Node.Spread. An order that is too large for a datagram goes over the links. It never blocks.
-func (m *Mesh) Spread(body []byte, from wire.Key, old bool, suspends ...wire.Key) {
-	if len(body) < packet.MaxMessage {
-		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, body, from, old, suspends...) })
+func (m *Mesh) Spread(o overlay.Order) {
+	if len(o.Body) < packet.MaxMessage {
+		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, o) })
 		return
 	}
 	for _, l := range m.allLinks() {
 		if m.cfg.View().Known(l.peer) {
-			l.send(body)
+			l.send(o.Body)
 		}
 	}
 }

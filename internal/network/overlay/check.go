@@ -38,6 +38,7 @@ func (n *Node) ask(p *peers.Peer, way Way) {
 	m := n.report(Ask, p.Key, p.Nonce())
 	if p.Role == peers.Source {
 		m.Flags |= Source | Busy.If(n.liveness.Busy() && !n.place.Voucher)
+		m.Turn = n.pusher.Turns.Of(p)
 	}
 	n.uplink.Asked(p.Key)
 	way = n.allowed(p, way)
@@ -86,6 +87,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 func (n *Node) asked(from wire.Key, m Message) {
 	if m.Flags.Has(Source) && n.ev.View.Known(from) {
 		n.followedBy(n.peers.Get(from))
+		n.pusher.Turns.Take(n.peers.Get(from), m.Turn)
 	}
 	p := n.peers.Find(from)
 	n.repairer.Trade(from, m.Digest) // first, since a full queue has room for one datagram at a time

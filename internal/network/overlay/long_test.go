@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -9,13 +10,22 @@ import (
 	"qmesh/internal/network/timing"
 )
 
+// signMany makes an order whose list no other device has, so that none can obey it.
+func (d *device) signMany() {
+	o, v, old := Order{Body: []byte("a long list"), From: d.key}, *d.v, d.v.Barred
+	d.v, v.Barred = &v, map[wire.Key]struct{}{}
+	maps.Insert(v.Barred, maps.All(old))
+	for i := range 2 * orders.ManyKeys {
+		key := wire.Key(wire.Digest("order/1", i))
+		o.Bars, d.barredAt[key], v.Barred[key] = append(o.Bars, key), d.w.Now(), struct{}{}
+	}
+	d.do(func(now time.Duration) { d.Spread(now, o) })
+}
+
 // The site stays behind for as long as the order's list is on its way.
 func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 	w := settled(t, 1, 1, 1)
 	hub, gateway := w.sites[0][0], w.sites[1][0]
-	for i := range 2 * orders.ManyKeys {
-		hub.barredAt[wire.Key(wire.Digest("order/1", i))] = w.Now()
-	}
 	offers := 0
 	w.drops = func(_, to *device, s Send) bool {
 		offer := to == gateway && s.Message.Kind == Offer
@@ -25,7 +35,7 @@ func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 		return offer
 	}
 	ask := Message{Kind: Ask, Flags: Source, Digest: gateway.held.Digest()}
-	hub.sign()
+	hub.signMany()
 	for range 3 * timing.FirstPass / timing.Round {
 		hub.do(func(now time.Duration) { hub.Receive(now, gateway.key, ask) })
 		w.pass(timing.Round)

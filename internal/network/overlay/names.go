@@ -4,10 +4,14 @@ import (
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/load"
+	"qmesh/internal/network/overlay/orders"
 )
 
 // Surroundings is what the layer below knows of other devices.
 type Surroundings = directory.Surroundings
+
+// An Order is what Spread passes on.
+type Order = orders.Order
 
 // MostCallers is how many devices off site a hub takes on before it says that it is full.
 const MostCallers = load.MostCallers

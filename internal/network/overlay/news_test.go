@@ -58,7 +58,7 @@ func TestAnyOneBorderTellsItsWholeSiteInFewCopies(t *testing.T) {
 			return s.Message.Kind == Offer && (from == site[0] || from.site != 0 && to.site == 0 && to != border)
 		}
 		order := w.plain(1).sign()
-		copies := w.count(rtt+20*time.Millisecond, func(from, to *device, s Send) bool {
+		copies := w.count(lastTurn+rtt+20*time.Millisecond, func(from, to *device, s Send) bool {
 			return s.Message.Kind == Offer && from != site[0] && from.site == 0 && to.site == 0
 		})
 		w.wantBarred(order, 0, site...)

@@ -115,7 +115,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.doors = search.NewDoors(ev, table, list, at, asker)
 	n.search = search.New(ev, table, list, at, n.names, n.doors, asker)
 	n.held = orders.NewHeld(ev)
-	n.pusher = orders.NewPusher(ev, table, list, at, review)
+	n.pusher = orders.NewPusher(ev, table, list, at, review, n.held)
 	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Guests)
 	n.roll = orders.NewRoll(ev, &at.Site, n.held, n.poll)
 	n.liveness = liveness.New(ev, table, list, at, n.repairer, n.reports)
@@ -149,6 +149,7 @@ func (n *Node) begin(now time.Duration) {
 func (n *Node) Tick(now time.Duration) {
 	n.begin(now)
 	n.ev.ClearAlarm()
+	n.pusher.Turns.Tend()
 	for _, p := range n.peers.All() {
 		if n.liveness.Listen(p) {
 			n.search.FellSilent(p)
@@ -217,15 +218,20 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 	}
 }
 
-// Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
-// show it. An old order, which the hubs have had, goes only to neighbours.
-// One that only suspends some keys is repeated for as long as they all stay suspended.
-func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool, suspends ...wire.Key) {
+// Spread passes on an order or a proof. The view must already show it.
+func (n *Node) Spread(now time.Duration, o Order) {
 	n.begin(now)
-	n.held.Add(body, suspends)
 	n.uplink.OrderCame()
-	n.pusher.Push(body, from, old)
-	n.partners.OrderCame(from)
+	n.pusher.Push(o)
+	n.partners.OrderCame(o.From)
+}
+
+// Connected says that a TCP connection to a peer has opened, and that the other end holds its key.
+func (n *Node) Connected(now time.Duration, key wire.Key) {
+	n.begin(now)
+	if p := n.peers.Find(key); p != nil {
+		n.repairer.Connected(p)
+	}
 }
 
 // Carrying says that this device has just taken tunnel packets. Call it every timing.BusyCheck or so while it does.

@@ -137,14 +137,18 @@ func TestASuspensionIsRepeatedOnlyWhileItStands(t *testing.T) {
 		hub, suspension, laptop := w.sites[0][0], wire.Key{1}, wire.Key{23: 1}
 		w.drops = crossing(1)
 		hub.v = &view.View{Self: hub.key, Roster: w.roster, Suspended: map[wire.Key]struct{}{laptop: {}}}
-		hub.do(func(now time.Duration) { hub.Spread(now, suspension[:], hub.key, false, laptop) })
+		hub.do(func(now time.Duration) {
+			hub.Spread(now, Order{Body: suspension[:], From: hub.key, Suspends: []wire.Key{laptop}})
+		})
 		w.pass(time.Second)
 		removal, next := wire.Key{2}, *hub.v
 		hub.v, next.Barred = &next, map[wire.Key]struct{}{removal: {}}
 		if ended {
 			next.Suspended = nil
 		}
-		hub.do(func(now time.Duration) { hub.Spread(now, removal[:], hub.key, false) })
+		hub.do(func(now time.Duration) {
+			hub.Spread(now, Order{Body: removal[:], From: hub.key, Bars: []wire.Key{removal}})
+		})
 		w.pass(time.Minute)
 		w.drops = nil
 		copies := w.count(Promise, func(_, _ *device, s Send) bool { return string(s.Message.Order) == string(suspension[:]) })

@@ -82,7 +82,7 @@ func TestTheNextTierFollowsTheGatewayWhenTheTopOneIsOff(t *testing.T) {
 		t.Errorf("the gateway has %d links on its LAN", n)
 	}
 	site[0].lying = true
-	w.wantBarred(w.sites[0][0].sign(), 2*rtt)
+	w.wantBarred(w.sites[0][0].sign(), timing.Turn+2*rtt)
 }
 
 func TestEveryTierSoonKnowsThatTheGatewayHasGoneOrIsBack(t *testing.T) {
@@ -112,7 +112,7 @@ func TestAnOrderReachesADeviceWhoseSourcesItAllRemoves(t *testing.T) {
 		w.byKey[p.Key].lying, gateway.v.Barred[p.Key] = true, struct{}{}
 	}
 	order := d.place.Sources[0].Key
-	gateway.do(func(now time.Duration) { gateway.Spread(now, order[:], gateway.key, false) })
+	gateway.do(func(now time.Duration) { gateway.Spread(now, Order{Body: order[:], From: gateway.key}) })
 	w.wantBarred(order, 5*time.Millisecond, d)
 }
 

@@ -12,11 +12,15 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/timing"
 	"qmesh/internal/proof/sim/simnet"
 )
 
 const (
 	rtt = 100 * time.Millisecond
+	// lastTurn is when the last of a device's hubs sends it an order.
+	lastTurn = (datagram.Turns - 1) * timing.Turn
 	// settling is long enough for every first choice to be made.
 	settling = 40 * time.Second
 )
@@ -229,6 +233,9 @@ func (d *device) sync(to *device) {
 
 // take bars the key that an order's body is, and passes it on.
 func (d *device) take(body []byte, from wire.Key) {
+	if len(body) != len(wire.Key{}) {
+		return
+	}
 	key := wire.Key(body)
 	if d.off || d.lying || d.v.IsBarred(key) {
 		return
@@ -238,7 +245,7 @@ func (d *device) take(body []byte, from wire.Key) {
 	for barred := range d.barredAt {
 		d.v.Barred[barred] = struct{}{}
 	}
-	d.do(func(now time.Duration) { d.Spread(now, body, from, false) })
+	d.do(func(now time.Duration) { d.Spread(now, Order{Body: body, From: from, Bars: []wire.Key{key}}) })
 }
 
 // sign makes a new order at d.

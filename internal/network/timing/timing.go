@@ -46,6 +46,8 @@ const (
 	Prompt = 100 * time.Millisecond
 	// A neighbour is checked AfterOrder once it has been sent one, or after Round if it is on the LAN.
 	AfterOrder, Round = 60 * time.Millisecond, 500 * time.Millisecond
+	// Turn parts the copies of an order that one device's hubs send it. It is longer than most bursts of loss.
+	Turn = 120 * time.Millisecond
 	// Consult is the longest that a device takes to check the other ends of all its tunnels.
 	Consult = 24 * time.Second
 	// Recent is how long an order is named to a peer whose digest differs.

@@ -22,10 +22,11 @@ type streams struct {
 	// offered holds the accepted ones that await a bulk connection.
 	offered concurrent[token, *stream]
 	// cancels ends each connection, and each dial.
-	cancels    concurrent[route.Hop, *context.CancelFunc]
-	serial     atomic.Uint64
-	accepted   places
-	onAccepted atomic.Pointer[func(wire.Key, bool)]
+	cancels     concurrent[route.Hop, *context.CancelFunc]
+	serial      atomic.Uint64
+	accepted    places
+	onAccepted  atomic.Pointer[func(wire.Key, bool)]
+	onConnected atomic.Pointer[func(wire.Key)]
 }
 
 func (all *streams) send(to route.Hop, packets ...[]byte) {
@@ -156,6 +157,9 @@ func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
 				m.keepBulk(s, d)
 			}
 			m.step(func(now time.Duration) { m.node.Connected(now, d.Key, s.hop) })
+			if f := m.streams.onConnected.Load(); f != nil {
+				(*f)(d.Key)
+			}
 		})
 	case !abandoned:
 		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
@@ -187,6 +191,9 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	}
 	return conn, nil
 }
+
+// HandleConnected has f told of each dial that has reached its peer.
+func (m *Mux) HandleConnected(f func(peer wire.Key)) { m.streams.onConnected.Store(&f) }
 
 // HandleAccepted has f told of each dial that is taken, before its handshake, and again if that shows some other machine.
 func (m *Mux) HandleAccepted(f func(peer wire.Key, mayBePeer bool)) { m.streams.onAccepted.Store(&f) }

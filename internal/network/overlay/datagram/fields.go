@@ -44,8 +44,33 @@ func (d Digest) mix(key wire.Key) Digest {
 	return d&^sumMask | (d+Digest(binary.BigEndian.Uint64(key[16:])))&sumMask
 }
 
+// PartOf returns what barring some keys, and suspending others, adds to a digest.
+func PartOf(barred, suspended []wire.Key) (part Digest) {
+	for _, key := range barred {
+		part = part.add(key)
+	}
+	for _, key := range suspended {
+		part = part.mix(key)
+	}
+	return part
+}
+
+// Less returns the digest without a part.
+func (d Digest) Less(part Digest) Digest {
+	return 1<<63 | (d>>sumBits-part>>sumBits)<<sumBits | (d-part)&sumMask
+}
+
 // Beyond returns how many more keys d stands for than other.
 func (d Digest) Beyond(other Digest) int { return int(int16(d>>sumBits - other>>sumBits)) }
+
+// A Turn is a hub's place among those that send one caller its orders. The zero Turn is that of its only hub.
+type Turn struct {
+	// Index counts the hubs before this one, and Last is the Index of the last. Both are under Turns.
+	Index, Last uint8
+}
+
+// Turns is how many there are at most.
+const Turns = 4
 
 // Congestion says how little control traffic a hub has room for. At 0 there is no limit, and each further level halves the budget.
 type Congestion uint8

@@ -101,12 +101,15 @@ type Message struct {
 	Full bool
 	// Length is that of the sender's log, or 0. Only an answer has it.
 	Length uint32
+	// Turn is the receiver's, in an Ask.
+	Turn Turn
 	// Silent holds the hubs that the receiver should look for.
 	// A hub names those that do not answer it, and so do the borders of a site that reaches too few.
 	Silent HubSet
 }
 
-// A check holds its kind, Format, Full, the congestion, the flags, the nonce and the digest, and then Silent.
+// A check holds its kind, Format, Full with the Turn, the congestion, the flags, the nonce and the digest, and then Silent.
+// Release 66a9f5b0 takes any bit of that third byte for Full, but only in an Answer.
 const checkSize = 1 + 3 + 1 + 4 + 8
 
 // LengthFormat is the least Format of a peer that may be answered with a Length, which comes before Silent. Release 66a9f5b0 would take it for hubs.
@@ -130,6 +133,9 @@ func (m Message) Encode() []byte {
 		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags|alwaysSet|hasLength.If(m.Length != 0))), m.Nonce)
 		if m.Full {
 			b[2] = 1
+		}
+		if m.Kind == Ask {
+			b[2] |= (m.Turn.Last*Turns + m.Turn.Index) << 1
 		}
 		if b = binary.BigEndian.AppendUint64(b, uint64(m.Digest)); m.Length != 0 {
 			b = binary.BigEndian.AppendUint32(b, m.Length)
@@ -159,8 +165,8 @@ func Decode(b []byte) (Message, error) {
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, MaxNames)
 	case check && len(b) >= checkSize:
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
-		m.Format = rest[0]
-		m.Full, m.Congestion, m.Silent = rest[1] != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
+		m.Format, m.Turn = rest[0], Turn{Index: rest[1] >> 1 % Turns, Last: rest[1] >> 1 / Turns % Turns}
+		m.Full, m.Congestion, m.Silent = rest[1]&1 != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
 		if m.Flags.Has(hasLength) && len(m.Silent) >= lengthSize {
 			m.Length, m.Silent = binary.BigEndian.Uint32(m.Silent), m.Silent[lengthSize:]
 		}

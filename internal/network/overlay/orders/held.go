@@ -13,17 +13,32 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// Guesses is how many orders a repair sends, if the digest does not show which are missing.
-const Guesses = 4
+// ManyKeys is how many an order lists. One against more leaves their list to a link.
+// Its receiver stays behind until that has come, and quick repeats would crowd it out.
+const ManyKeys = 128
+
+// An Order is an order or a proof that is new to a device.
+type Order struct {
+	Body []byte
+	// From brought it. That is the device itself if it began here.
+	From wire.Key
+	// Old is set if the hubs have had it.
+	Old bool
+	// Bars holds the keys that it has barred. If it only suspends some, they are in Suspends.
+	Bars, Suspends []wire.Key
+}
 
 type order struct {
 	name datagram.Name
 	body []byte
 	at   time.Duration
-	// before is the last digest that this device had worked out when the order came.
-	before datagram.Digest
-	// suspends is nil unless that is all that the order does.
+	// part is what it has added to this device's digest.
+	part     datagram.Digest
 	suspends []wire.Key
+	// long is set if it bars over ManyKeys.
+	long bool
+	// rising is set if it came from below, until a hub of the main part of the mesh is seen to hold it.
+	rising bool
 }
 
 // Held is what a device has to tell, and who is known to have it.
@@ -36,6 +51,8 @@ type Held struct {
 	// digest is that of digested.
 	digest   datagram.Digest
 	digested *view.View
+	// lacks holds what some other digests lack of it.
+	lacks map[datagram.Digest]lack
 	// agreed holds the partners and servers that have shown the digest agreedOn.
 	agreed   map[wire.Key]bool
 	agreedOn datagram.Digest
@@ -47,7 +64,7 @@ func NewHeld(ev *event.Context) *Held { return &Held{ev: ev, newestAt: event.Lon
 // Digest is this device's. It is worked out when first needed after a change, off an order's path.
 func (h *Held) Digest() datagram.Digest {
 	if v := h.ev.View; v != h.digested {
-		h.digested, h.digest = v, datagram.DigestOf(v)
+		h.digested, h.digest, h.lacks = v, datagram.DigestOf(v), nil
 	}
 	return h.digest
 }
@@ -60,10 +77,13 @@ func (h *Held) Agreed() map[wire.Key]bool {
 	return h.agreed
 }
 
-// Add takes a new order. One that only suspends some keys is held for as long as they all stay suspended.
-func (h *Held) Add(body []byte, suspends []wire.Key) {
-	added := &order{name: datagram.NameOf(body), body: body, at: h.ev.Now, before: h.digest, suspends: suspends}
-	h.orders, h.newestAt = append(h.orders[max(0, len(h.orders)-datagram.MaxNames+1):], added), h.ev.Now
+func (h *Held) add(o Order, rising bool) *order {
+	added := &order{
+		name: datagram.NameOf(o.Body), body: o.Body, at: h.ev.Now, part: datagram.PartOf(o.Bars, o.Suspends),
+		suspends: o.Suspends, long: len(o.Bars) > ManyKeys, rising: rising,
+	}
+	h.orders, h.newestAt, h.lacks = append(h.orders[max(0, len(h.orders)-datagram.MaxNames+1):], added), h.ev.Now, nil
+	return added
 }
 
 // DropEnded forgets the suspensions that have ended. A peer that missed one would obey it until the links brought its withdrawal.
@@ -75,21 +95,14 @@ func (h *Held) DropEnded() {
 	h.orders = slices.DeleteFunc(h.orders, func(o *order) bool { return slices.ContainsFunc(o.suspends, released) })
 }
 
-// lackedBy returns the orders that a peer with a digest may lack, and how many of them to send. If this device has had that digest, they are
-// all those since. If not they are the recent ones, the newest first and the rest in a new order each time, so that every one gets its turn.
-func (h *Held) lackedBy(theirs datagram.Digest) (orders []*order, most int) {
-	if i := slices.IndexFunc(h.orders, func(o *order) bool { return o.before == theirs }); i >= 0 {
-		return h.orders[i:], len(h.orders)
+// isFresh reports whether an order is so new that it is worth repeating to a peer that may have it.
+func (h *Held) isFresh(o *order) bool { return h.ev.Now-o.at < timing.Early }
+
+// arrived notes the digest of a hub that is not lost. What that holds is on its way to everyone.
+func (h *Held) arrived(theirs datagram.Digest) {
+	for _, o := range h.orders {
+		o.rising = o.rising && h.mayLack(theirs, o)
 	}
-	least := h.Digest().Beyond(theirs) + 2
-	for _, o := range slices.Backward(h.orders) {
-		if len(orders) < least || h.ev.Now-o.at < timing.Recent {
-			orders = append(orders, o)
-		}
-	}
-	older := orders[1:]
-	h.ev.Rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
-	return orders, Guesses
 }
 
 // TakeHave asks a member for those of the orders that it names which this device lacks.

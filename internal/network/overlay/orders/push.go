@@ -25,23 +25,27 @@ type Pusher struct {
 	hubs   *hubs.List
 	place  *place.Place
 	review *place.Review
+	held   *Held
+	// Turns holds back the copies that are not due yet.
+	Turns *Turns
 }
 
 // NewPusher returns one.
-func NewPusher(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, review *place.Review) *Pusher {
-	return &Pusher{ev: ev, peers: table, hubs: list, place: at, review: review}
+func NewPusher(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, review *place.Review, held *Held) *Pusher {
+	return &Pusher{ev: ev, peers: table, hubs: list, place: at, review: review, held: held, Turns: newTurns(ev, table, list, at, held)}
 }
 
-// Push sends on an order that from brought, or that began here if from is this device, and has checks follow it.
-// An old order, which the hubs have had, goes only to neighbours.
-func (s *Pusher) Push(body []byte, from wire.Key, old bool) {
-	rising := s.rises(from)
+// Push holds an order, sends it on, and has checks follow it. An old one goes only to neighbours.
+// One that only suspends some keys is held for as long as they all stay suspended.
+func (s *Pusher) Push(o Order) {
+	body, from, rising := o.Body, o.From, s.rises(o.From)
+	held := s.held.add(o, rising && !o.Old)
 	var across []wire.Key
-	if rising && s.hubs.HasSelf() && !old {
+	if held.rising && s.hubs.HasSelf() {
 		across = lists.Map(s.hubs.Others(), func(hub *peers.Peer) wire.Key { return hub.Key })
 	}
 	down := s.downwards(from, rising)
-	s.offer(body, from, s.upwards(from, rising), across, down)
+	s.offer(body, from, s.upwards(from, rising), across, s.Turns.putOff(held, from, down))
 	if from == s.ev.View.Self || s.ev.Near(from) { // no other path is as short, and of 139 datagrams one is usually lost
 		s.offer(body, from, across)
 	}
@@ -136,7 +140,7 @@ func (s *Pusher) checkAfter(p *peers.Peer) time.Duration {
 		wait = timing.Round
 	}
 	if p.Role < peers.Guest { // its own check should come first
-		wait = 2*wait + time.Duration(p.RTT)
+		wait = max(2*wait, s.Turns.again(p)) + time.Duration(p.RTT)
 	}
 	return wait
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
@@ -19,9 +20,6 @@ const (
 	repairBytes = 16 << 10
 	// After visitAfter answers with one digest that is not this device's, datagrams have done what they can.
 	visitAfter = 3
-	// ManyKeys is how many an order lists. One against more leaves their list to a link.
-	// Its receiver stays behind until that has come, and quick repeats would crowd it out.
-	ManyKeys = 128
 )
 
 // An Uplink is this device's own budget, as load.Uplink keeps it.
@@ -59,13 +57,15 @@ type repair struct {
 	differsAt time.Duration
 	// tradedAt is when it was last sent orders, and behindAt when that was a hub's answer to its ask.
 	tradedAt, behindAt time.Duration
+	// listedAt is when it was last sent all that it may lack, while it lacked over ManyKeys.
+	listedAt time.Duration
 }
 
 // NewRepairer returns one that knows of no difference.
 func NewRepairer(ev *event.Context, table *peers.Table, list *hubs.List, held *Held, uplink Uplink, visitor Visitor) *Repairer {
 	return &Repairer{
 		ev: ev, peers: table, hubs: list, held: held, uplink: uplink, visitor: visitor,
-		repairs: column.New(&table.Slots, repair{tradedAt: event.LongAgo, behindAt: event.LongAgo}),
+		repairs: column.New(&table.Slots, repair{tradedAt: event.LongAgo, behindAt: event.LongAgo, listedAt: event.LongAgo}),
 	}
 }
 
@@ -93,34 +93,83 @@ func (r *Repairer) MayHaveMissed(p *peers.Peer) bool {
 }
 
 // Resend repeats orders with an ask, since a spare copy costs less than the wait for a repair. It would not if either end were congested.
+// A hub that is late gets only what no hub has been seen to hold. All its callers have the rest, and its answer will show if it lacks any.
 func (r *Repairer) Resend(p *peers.Peer, theirs datagram.Congestion) {
-	h := r.held
-	unseen := len(h.orders) > 0 && h.newestAt > p.AnswerTo() && !r.agrees(p)
-	switch {
-	case max(r.uplink.Level(), theirs) > 0:
+	switch callsHub := r.hubs.HasOffSite(p.Key) && !r.hubs.HasSelf(); {
+	case max(r.uplink.Level(), theirs) > 0, !r.ev.View.Known(p.Key):
 	case r.Chases(p):
 		r.Trade(p.Key, p.Said.Digest)
-	case unseen && r.ev.Now-h.newestAt < timing.Early && r.ev.View.Known(p.Key):
-		r.ev.Send(p.Key, offer(h.orders[len(h.orders)-1].body), datagram.Direct)
+	default:
+		r.offerUnseen(p, datagram.Direct, func(o *order) bool {
+			return r.held.isFresh(o) && o.at > p.AnswerTo() && !o.long && (o.rising || !callsHub)
+		})
 	}
 }
 
-// Trade sends a member whose digest differs the orders that it seems to lack, unless it has barred more. It names any that do not fit.
+// Connected sends a hub the orders that no hub has been seen to hold, on a new connection to it. They wait for
+// no check, since a hub that is overloaded may answer none, and one that has barred more keys does not seem to lack any.
+func (r *Repairer) Connected(hub *peers.Peer) {
+	if r.hubs.HasOffSite(hub.Key) {
+		r.offerUnseen(hub, datagram.Knock, isRising)
+	}
+}
+
+func (r *Repairer) offerUnseen(p *peers.Peer, way datagram.Way, match func(*order) bool) {
+	for _, o := range r.held.unseenIn(p.Said.Digest, match) {
+		r.ev.Send(p.Key, offer(o.body), way)
+	}
+}
+
+// Trade sends a member whose digest differs the orders that it seems to lack. It names any that do not fit.
 func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 	switch {
-	case theirs == 0, theirs == r.held.Digest(), theirs.Beyond(r.held.Digest()) > 0:
+	case theirs == 0, theirs == r.held.Digest(), len(r.held.orders) == 0, !r.ev.View.Known(to):
 		return
-	case len(r.held.orders) == 0, !r.ev.View.Known(to):
+	}
+	orders, most := r.owed(to, theirs)
+	if len(orders) == 0 {
 		return
 	}
 	p := r.peers.Get(to)
 	state := r.repairs.Edit(p.Slot)
-	if r.ev.Now-state.tradedAt < r.tradeGap(state, theirs) {
+	if r.ev.Now-state.tradedAt < r.tradeGap() {
 		return
+	}
+	if r.held.Digest().Beyond(theirs) > ManyKeys {
+		if orders = r.besideList(state, theirs, orders); len(orders) == 0 {
+			return
+		}
 	}
 	state.tradedAt = r.ev.Now
 	p.Use(r.ev.Now)
-	orders, most := r.held.lackedBy(theirs)
+	r.send(to, orders, most)
+}
+
+// owed returns the orders for a peer with a digest, and how many of them to send. One that has barred more keys
+// sends its own first, but a hub is not left to do that while it may be the only way out for an order.
+func (r *Repairer) owed(to wire.Key, theirs datagram.Digest) (orders []*order, most int) {
+	switch l := r.held.lackOf(theirs); {
+	case l.exact:
+		return l.orders, len(l.orders)
+	case theirs.Beyond(r.held.Digest()) <= 0:
+		return r.held.guess(theirs), Guesses
+	case r.hubs.HasOffSite(to):
+		return r.held.unseenIn(theirs, isRising), Guesses
+	}
+	return nil, 0
+}
+
+// besideList returns what to send a peer that waits for a long list, or for the log. That is seldom all, but no theft waits with it.
+func (r *Repairer) besideList(state *repair, theirs datagram.Digest, orders []*order) []*order {
+	if r.ev.Now-state.listedAt >= timing.FirstPass {
+		state.listedAt = r.ev.Now
+		return orders
+	}
+	exact := r.held.lackOf(theirs).exact
+	return lists.Filter(orders, func(o *order) bool { return !o.long && (exact || r.held.isFresh(o)) })
+}
+
+func (r *Repairer) send(to wire.Key, orders []*order, most int) {
 	var names []datagram.Name
 	for i, room := 0, repairBytes+len(orders[0].body); i < len(orders); i++ {
 		if o := orders[i]; i < most && len(o.body) <= room {
@@ -137,11 +186,8 @@ func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 }
 
 // tradeGap is the least time between two trades with one peer.
-func (r *Repairer) tradeGap(state *repair, theirs datagram.Digest) time.Duration {
-	switch {
-	case r.held.Digest().Beyond(theirs) > ManyKeys && state.tradedAt > r.held.newestAt:
-		return timing.FirstPass
-	case r.uplink.Level() > 0: // the last copies may still be in the queue
+func (r *Repairer) tradeGap() time.Duration {
+	if r.uplink.Level() > 0 { // the last copies may still be in the queue
 		return load.GaugeFor
 	}
 	return timing.Prompt // or every replay of an ask would draw them
@@ -168,7 +214,9 @@ func (r *Repairer) TakeAsk(p *peers.Peer, theirs datagram.Digest) {
 // replicas trade what is too old for datagrams, or signed by admins that one of them has not heard of.
 func (r *Repairer) Compare(p *peers.Peer, theirs datagram.Digest) {
 	changed := theirs != p.Said.Digest
-	p.Said.Digest = theirs
+	if p.Said.Digest = theirs; r.hubs.Has(p.Key) && !p.Said.Lost {
+		r.held.arrived(theirs)
+	}
 	settled := r.agrees(p)
 	if (changed || settled) && r.Differs(p) {
 		r.repairs.Edit(p.Slot).repeats = 0

@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/overlay"
 	"qmesh/internal/network/packet"
 )
 
@@ -107,7 +108,7 @@ func (d *stack) serveReplica() {
 		d.review(was)
 	}
 	for _, u := range e.Urgent {
-		d.overlay.Spread(d.now(), u.Body, u.From, u.Old, u.Suspends...)
+		d.overlay.Spread(d.now(), overlay.Order(u))
 	}
 	for _, s := range e.Sends {
 		switch l := d.upTo(s.To); {

@@ -211,6 +211,7 @@ func (d *stack) Opened(c *simnet.Conn) {
 	case c.Dialled:
 		s.hop, s.until = hop, d.now()+timing.Claim
 		d.routes.Connected(d.now(), s.key, hop)
+		d.overlay.Connected(d.now(), s.key)
 	case d.routes.Admit(d.now(), route.Hop{Addr: c.Remote}, false):
 		d.add(&stream{conn: c, hop: hop, until: d.now() + timing.Claim})
 	default:

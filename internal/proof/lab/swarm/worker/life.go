@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/links"
+	"qmesh/internal/network/overlay"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/serial"
@@ -88,7 +89,7 @@ func (l *life) record(now clock.Time) replica.Effects {
 
 func (l *life) transmit(effects *replica.Effects) {
 	for _, u := range effects.Urgent {
-		l.mesh.Spread(u.Body, u.From, u.Old, u.Suspends...)
+		l.mesh.Spread(overlay.Order(u))
 	}
 	for _, s := range effects.Sends {
 		if s.Direct {
@@ -150,7 +151,7 @@ func (l *life) enforce(from wire.Key, body []byte, arrival replica.Arrival) (pas
 		return nil, closed
 	}
 	if bar.Body != nil {
-		l.mesh.Spread(bar.Body, from, false)
+		l.mesh.Spread(overlay.Order{Body: bar.Body, From: from, Bars: bar.Keys})
 	}
 	l.post(func(now clock.Time) {
 		l.replica.Obey(bar)

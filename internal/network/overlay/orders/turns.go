@@ -1,0 +1,108 @@
+package orders
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/column"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/hubs"
+	"qmesh/internal/network/overlay/peers"
+	"qmesh/internal/network/overlay/place"
+	"qmesh/internal/network/timing"
+)
+
+// Turns has a device's hubs take turns to send it an order: the first at once, and each other a timing.Turn later, unless the
+// device has shown by then that it holds it. So one burst of loss cannot take every copy, and a hub's own burst is a quarter as long.
+// A hub goes by its own clock and waits for no other, so one that lies or is dead costs a turn.
+type Turns struct {
+	ev    *event.Context
+	peers *peers.Table
+	hubs  *hubs.List
+	place *place.Place
+	held  *Held
+
+	// given holds the turn that each follower has given this device.
+	given *column.Column[datagram.Turn]
+	waves []wave
+}
+
+// A wave is the copies of one order that are due together.
+type wave struct {
+	order *order
+	at    time.Duration
+	to    []wire.Key
+}
+
+func newTurns(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, held *Held) *Turns {
+	return &Turns{ev: ev, peers: table, hubs: list, place: at, held: held, given: column.New(&table.Slots, datagram.Turn{})}
+}
+
+// Of returns the turn that this device gives a source. The hubs of a site's borders share its turns, and come after its gateway's first.
+func (t *Turns) Of(source *peers.Peer) datagram.Turn {
+	const lastTurn = datagram.Turns - 1
+	at := t.place
+	index, last := slices.Index(at.Far, source), len(at.Far)-1
+	if index < 0 || t.hubs.HasSelf() || t.ev.Near(source.Key) {
+		return datagram.Turn{}
+	}
+	if shares := !at.Voucher && !t.ev.Around.OwnWayOut; shares && at.Border {
+		before := at.Rank
+		if at.Gateway != nil {
+			before++
+		}
+		index, last = index+before, last+before
+	}
+	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn))}
+}
+
+// Take notes the turn that a follower gives this device.
+func (t *Turns) Take(p *peers.Peer, turn datagram.Turn) {
+	if *t.given.Read(p.Slot) != turn {
+		*t.given.Edit(p.Slot) = turn
+	}
+}
+
+// again is how long after an order the turns have come round to this device once more.
+func (t *Turns) again(p *peers.Peer) time.Duration {
+	turn := t.given.Read(p.Slot)
+	return time.Duration(turn.Index+turn.Last+1) * timing.Turn
+}
+
+// putOff returns those of some peers that get a new order at once, and keeps the rest for their turns.
+func (t *Turns) putOff(o *order, from wire.Key, keys []wire.Key) []wire.Key {
+	var byTurn [datagram.Turns][]wire.Key
+	for _, key := range lists.Without(keys, []wire.Key{from}) {
+		i := t.given.Read(t.peers.Get(key).Slot).Index
+		byTurn[i] = append(byTurn[i], key)
+	}
+	for i := 1; i < len(byTurn); i++ {
+		if at := t.ev.Now + time.Duration(i)*timing.Turn; len(byTurn[i]) > 0 {
+			t.waves = append(t.waves, wave{o, at, byTurn[i]})
+			t.ev.Wake(at)
+		}
+	}
+	return byTurn[0]
+}
+
+// Tend sends the copies whose turn has come.
+func (t *Turns) Tend() {
+	t.waves = slices.DeleteFunc(t.waves, func(w wave) bool {
+		due := t.ev.Due(w.at)
+		if due && slices.Contains(t.held.orders, w.order) { // a suspension may have ended
+			t.send(w)
+		}
+		return due
+	})
+}
+
+func (t *Turns) send(w wave) {
+	for _, key := range w.to {
+		if p := t.peers.Find(key); p != nil && t.ev.View.Known(key) && t.held.mayLack(p.Said.Digest, w.order) {
+			t.ev.Send(key, offer(w.order.body), datagram.Routed)
+		}
+	}
+}
