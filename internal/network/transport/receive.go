@@ -35,6 +35,26 @@ func (r receiver) Regulars() (regulars []Regular) {
 	return regulars
 }
 
+func (r receiver) Origin(data []byte, from netip.AddrPort) Origin {
+	v, pkt := r.m.config.View(), packet.Parse(data, nil)
+	sender := pkt.From
+	if whole := pkt.Type == packet.Sealed && pkt.Arrived(); !whole { // a piece bears the ticket of its hop
+		hop := member(v, r.m.table.byHop.get(route.Hop{Addr: from}))
+		if hop == nil {
+			return Unproven
+		}
+		if sender = hop.Key; !packet.IsPiece(data) {
+			return RelayedForMember
+		}
+	}
+	if v.Known(sender) {
+		if p := r.m.pair(sender); p != nil && p.Ticket == packet.TicketOf(data) {
+			return FromMember
+		}
+	}
+	return Unproven
+}
+
 func (r receiver) Receive(data []byte, segment int, from netip.AddrPort) {
 	r.receiveAs(nil, packet.Run{Data: data, Segment: segment, From: packet.Remote{Addr: from}})
 }

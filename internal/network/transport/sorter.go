@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"cmp"
 	"encoding/binary"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -11,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/bpf"
-	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
@@ -47,14 +44,8 @@ func patienceOf(queue int, tunnels time.Duration) time.Duration {
 	return timing.Queued
 }
 
-const (
-	// Each Regular may put removalRate packets a second into RemovalQueue, and so may all other senders together.
-	removalRate, removalBurst = 100, 500
-	// Whoever sends more goes to the checks' queue for shutFor.
-	shutFor = time.Minute
-	// maxRegulars keeps the program within what any kernel allows.
-	maxRegulars = 250
-)
+// maxRegulars keeps the program within what any kernel allows.
+const maxRegulars = 250
 
 // A Regular is a peer from which this device expects removals and checks.
 type Regular struct {
@@ -75,24 +66,13 @@ type Sorter struct {
 	// spilling is set while any sender's packets go to a spill.
 	spilling atomic.Bool
 
-	mu sync.Mutex
-	// regulars has a budget for each Regular's Ticket, but only during a flood. All other senders share others.
-	regulars map[packet.Ticket]*budget
-	others   *budget
-	floods   floods
+	mu     sync.Mutex
+	guard  guard
+	floods floods
 	// reviewing is set while review is due to run. installed is the program meanwhile.
 	reviewing bool
 	installed program
 }
-
-type budget struct {
-	*rate.Limiter
-	shutUntil time.Time
-}
-
-func newBudget() *budget { return &budget{Limiter: rate.NewLimiter(removalRate, removalBurst)} }
-
-func (b *budget) shut() bool { return !b.shutUntil.IsZero() }
 
 // NewSorter takes over conn. Each packet lies offset bytes into its datagram.
 func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
@@ -104,7 +84,7 @@ func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
 }
 
 func newSorter(conn *udp.Conn, offset uint32) *Sorter {
-	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, others: newBudget()}
+	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, guard: newGuard()}
 	s.install()
 	return s
 }
@@ -133,13 +113,16 @@ func (s *Sorter) install() {
 }
 
 // Admit is for the reader of RemovalQueue. It charges a run of packets to their sender, and reports whether to take them.
-func (s *Sorter) Admit(data []byte, segment int, r Receiver) bool {
-	ticket := packet.TicketOf(data[:segment])
+func (s *Sorter) Admit(data []byte, segment int, from netip.AddrPort, r Receiver) bool {
+	ticket, origin := packet.TicketOf(data[:segment]), r.Origin(data[:segment], from)
 	now, cost := time.Now(), max(len(data)/max(segment, 1), len(data)/packet.SafeSize)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if origin == RelayedForMember && s.guard.relayed.AllowN(now, cost) {
+		return true
+	}
 	for {
-		b := cmp.Or(s.regulars[ticket], s.others)
+		b := s.guard.budgetOf(ticket, origin)
 		if b.shut() || b.AllowN(now, cost) {
 			return !b.shut()
 		}
@@ -158,18 +141,9 @@ func (s *Sorter) shutOut(r Receiver, decide func(until time.Time)) {
 	s.install()
 }
 
-func (s *Sorter) budgets() []*budget {
-	return slices.AppendSeq([]*budget{s.others}, maps.Values(s.regulars))
-}
-
-func (s *Sorter) flooded() bool {
-	return slices.ContainsFunc(s.budgets(), (*budget).shut) || s.floods.any()
-}
-
-// list gives budgets to just these regulars.
+// list takes just these as the regulars.
 func (s *Sorter) list(regulars []Regular) {
-	old := s.regulars
-	s.regulars, s.floods.regulars = map[packet.Ticket]*budget{}, nil
+	s.guard.regulars, s.floods.regulars = nil, nil
 	for _, r := range regulars[:min(len(regulars), maxRegulars)] {
 		if r.Addr.IsValid() {
 			s.floods.regulars = append(s.floods.regulars, senderOf(r.Addr, nil))
@@ -177,7 +151,7 @@ func (s *Sorter) list(regulars []Regular) {
 		if r.Relay.IsValid() {
 			s.floods.regulars = append(s.floods.regulars, senderOf(r.Relay, binary.BigEndian.AppendUint64([]byte{packet.Forwarded}, uint64(r.Origin))))
 		}
-		s.regulars[r.Ticket] = cmp.Or(old[r.Ticket], newBudget())
+		s.guard.regulars = append(s.guard.regulars, r.Ticket)
 	}
 }
 
@@ -188,12 +162,7 @@ func (s *Sorter) review(r Receiver) {
 	defer s.mu.Unlock()
 	s.list(regulars)
 	s.floods.expire(time.Now())
-	for _, b := range s.budgets() {
-		if time.Now().After(b.shutUntil) {
-			b.shutUntil = time.Time{}
-		}
-	}
-	if s.reviewing = s.flooded(); s.reviewing {
+	if s.reviewing = s.guard.expire(time.Now()) || s.floods.any(); s.reviewing {
 		time.AfterFunc(time.Second, func() { s.review(r) })
 	} else {
 		s.list(nil)
@@ -202,13 +171,5 @@ func (s *Sorter) review(r Receiver) {
 }
 
 func (s *Sorter) program() []bpf.Instruction {
-	rules := admission{others: !s.others.shut()}
-	for ticket, b := range s.regulars {
-		if b.shut() {
-			rules.shutTickets = append(rules.shutTickets, uint32(ticket))
-		} else {
-			rules.tickets = append(rules.tickets, uint32(ticket))
-		}
-	}
-	return slices.Concat(s.floods.program(s.offset), sortProgram(s.offset, rules))
+	return slices.Concat(s.floods.program(s.offset), sortProgram(s.offset, s.guard.admission()))
 }

@@ -59,6 +59,13 @@ const wanted = 0x40
 func (picky) Moved()                {}
 func (p picky) Regulars() []Regular { return p.regulars }
 
+func (p picky) Origin(data []byte, _ netip.AddrPort) Origin {
+	if slices.ContainsFunc(p.regulars, func(r Regular) bool { return r.Ticket == packet.TicketOf(data) }) {
+		return FromMember
+	}
+	return Unproven
+}
+
 func (p picky) Receive(data []byte, _ int, _ netip.AddrPort) {
 	if data[len(data)-1] == wanted {
 		p.heard <- struct{}{}
@@ -145,7 +152,7 @@ func regularsOf(count int) (all []Regular) {
 // flood returns how many of a sender's packets were taken before the rest were shut out.
 func flood(s *Sorter, data []byte, r Receiver) (taken int) {
 	for range 100 * removalBurst {
-		if s.Admit(data, len(data), r) {
+		if s.Admit(data, len(data), netip.AddrPort{}, r) {
 			taken++
 		}
 	}
@@ -212,4 +219,16 @@ func (c *changing) Regulars() []Regular {
 	default:
 		return c.before
 	}
+}
+
+// Each caller of a late hub may repeat an order, and so may every other hub.
+func TestThousandsOfMembersSendAnOrderAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, r := newSorter(nil, 0), picky{regulars: regularsOf(mostBudgets + 100)}
+		for _, member := range slices.Repeat(r.regulars, 3) {
+			if order := sealedBy(member, packet.OrderLane, 700, 0); !s.Admit(order, len(order), netip.AddrPort{}, r) {
+				t.Fatalf("the member with ticket %d was shut out", member.Ticket)
+			}
+		}
+	})
 }

@@ -59,7 +59,7 @@ func (p *systemPort) taker(queue int, r Receiver) func(*worker, packet.Run) {
 		return mux.receiveAs
 	}
 	return func(_ *worker, run packet.Run) {
-		if queue != RemovalQueue || p.Admit(run.Data, run.Segment, r) {
+		if queue != RemovalQueue || p.Admit(run.Data, run.Segment, run.From.Addr, r) {
 			r.Receive(run.Data, run.Segment, run.From.Addr)
 		}
 	}

@@ -98,6 +98,8 @@ type Receiver interface {
 	Moved()
 	// Regulars is for a Sorter, and lists the most needed first.
 	Regulars() []Regular
+	// Origin is for a Sorter too, and takes a datagram that looks like a removal.
+	Origin(data []byte, from netip.AddrPort) Origin
 }
 
 // Stats counts what a Mux has done since it opened.

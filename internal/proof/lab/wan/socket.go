@@ -360,7 +360,7 @@ func (s *lane) advance(pk packet, wait time.Duration, r transport.Receiver) {
 	}
 	if ok && (pk.stage == broadcast || pk.to == netip.AddrPortFrom(own, s.port)) {
 		s.table.host(s.index).meter[in].Add(uint64(size))
-		if !s.removals || s.Admit(pk.data, len(pk.data), r) {
+		if !s.removals || s.Admit(pk.data, len(pk.data), pk.from, r) {
 			r.Receive(pk.data, len(pk.data), pk.from)
 		}
 	}

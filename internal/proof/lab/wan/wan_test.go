@@ -27,6 +27,7 @@ type end struct {
 }
 
 func (e *end) Receive(data []byte, _ int, from netip.AddrPort) { e.arrived <- arrival{from, len(data)} }
+func (*end) Origin([]byte, netip.AddrPort) transport.Origin    { return transport.Unproven }
 func (*end) Regulars() []transport.Regular                     { return nil }
 
 func (e *end) Moved() { e.moved <- struct{}{} }
