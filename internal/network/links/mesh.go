@@ -45,7 +45,6 @@ type Port interface {
 	SendEach(to []wire.Key, channel packet.Channel, body []byte)
 	Try(to wire.Key, channel packet.Channel, body []byte, wide bool)
 	Knock(to wire.Key, channel packet.Channel, body []byte)
-	HandleAccepted(f func(peer wire.Key, mayBePeer bool))
 	HandleConnected(f func(peer wire.Key))
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
@@ -126,9 +125,6 @@ func (m *Mesh) Start() error {
 		return err
 	}
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
-	m.cfg.Port.HandleAccepted(func(hub wire.Key, mayBeHub bool) {
-		m.step(func(n *overlay.Node, now time.Duration) { n.Accepted(now, hub, mayBeHub) })
-	})
 	m.cfg.Port.HandleConnected(func(hub wire.Key) {
 		m.step(func(n *overlay.Node, now time.Duration) { n.Connected(now, hub) })
 	})

@@ -41,9 +41,8 @@ func (n *Node) ask(p *peers.Peer, way Way) {
 		m.Turn = n.pusher.Turns.Of(p)
 	}
 	n.uplink.Asked(p.Key)
-	way = n.allowed(p, way)
-	n.search.Asked(p, way)
-	n.ev.Send(p.Key, m, way)
+	n.search.Asked(p)
+	n.ev.Send(p.Key, m, n.allowed(p, way))
 }
 
 // repeat sends the last ask again.
@@ -88,6 +87,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 	if m.Flags.Has(Source) && n.ev.View.Known(from) {
 		n.followedBy(n.peers.Get(from))
 		n.pusher.Turns.Take(n.peers.Get(from), m.Turn)
+		n.search.LetKnock(from, m.Format)
 	}
 	p := n.peers.Find(from)
 	n.repairer.Trade(from, m.Digest) // first, since a full queue has room for one datagram at a time
@@ -106,7 +106,6 @@ func (n *Node) asked(from wire.Key, m Message) {
 		return
 	}
 	p.Said.Acquainted = m.Digest != 0
-	n.doors.Remind(p)
 	if m.Flags.Has(Busy) && n.ev.Near(from) {
 		n.liveness.Hurry()
 	}

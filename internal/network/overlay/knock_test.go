@@ -54,25 +54,6 @@ func TestOneLaptopsWayToOneHubIsFoundInTime(t *testing.T) {
 	}
 }
 
-func TestNobodyKnocksAtAStalledHub(t *testing.T) {
-	for name, portal := range map[string]bool{"its kernel takes the dials": false, "but a captive portal is no hub": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := settled(t, 5, 1, 1, 1, 1, 1, 70)
-			w.drops = func(from, to *device, s Send) bool {
-				if s.Way >= Wide {
-					from.Accepted(w.Now(), to.key, true)
-					from.Accepted(w.Now(), to.key, !portal)
-				}
-				return from.site != to.site
-			}
-			if n := w.count(2*time.Minute, func(_, _ *device, s Send) bool { return s.Way == Knock }); n > 0 != portal {
-				t.Errorf("%d knocks", n)
-			}
-		})
-	}
-}
-
 // butForKnocks lets one knock follow each look that counts, and counts any other.
 func butForKnocks(counts func(from, to *device, s Send) bool) func(from, to *device, s Send) bool {
 	spent := map[[2]*device]bool{}

@@ -5,49 +5,38 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/network/timing"
+	"qmesh/internal/network/overlay/peers"
 )
 
-// inTimeBehindAMiddlebox has one take a site's dials and stay silent, which leaves the site one laptop's way to one hub, by TCP.
-// It reports whether an order crosses that way within the Promise, if the way opens and the order is signed some time into the fault.
-func inTimeBehindAMiddlebox(t *testing.T, after time.Duration, lateErrors bool) bool {
-	const hubs = 14
-	w := settled(t, hubs, append(slices.Repeat([]int{1}, hubs), 70)...)
-	laptop, hub, opens := w.plain(hubs), w.sites[0][0], w.Now()+after
-	w.drops = func(from, to *device, s Send) bool {
-		if (from.site == hubs) == (to.site == hubs) {
-			return false
-		}
-		if w.Now() >= opens && (from == hub && to == laptop || from == laptop && to == hub && s.Way >= Wide) {
-			return false
-		}
-		if from.site == hubs && s.Way >= Wide {
-			if lateErrors { // the last dial ended in an error page, after it was judged
-				from.Accepted(w.Now(), to.key, false)
-			}
-			from.Accepted(w.Now(), to.key, true)
-		}
-		return true
-	}
-	w.pass(after)
-	order := w.sites[1][0].sign()
-	w.pass(Promise)
-	return laptop.v.IsBarred(order)
-}
-
+// A middlebox takes a site's dials and stays silent, as a stalled hub would. That leaves the site one laptop's way to one hub, by TCP.
 func TestASiteSeesThroughAMiddleboxThatStaysSilent(t *testing.T) {
-	t.Parallel()
-	for after, lateErrors := range map[time.Duration]bool{timing.Mute + time.Minute: false, 2 * timing.Mute: true} {
-		if !inTimeBehindAMiddlebox(t, after, lateErrors) {
-			t.Errorf("an order came late, %v into the fault", after)
-		}
+	for _, after := range []time.Duration{0, 20 * time.Second, 3 * time.Minute} {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			const hubs = 14
+			w := settled(t, hubs, append(slices.Repeat([]int{1}, hubs), 70)...)
+			laptop, hub, opens := w.plain(hubs), w.sites[0][0], w.Now()+after
+			w.drops = func(from, to *device, s Send) bool {
+				through := from == hub && to == laptop || from == laptop && to == hub && s.Way >= Wide
+				return crossing(hubs)(from, to, s) && (w.Now() < opens || !through)
+			}
+			w.pass(after)
+			w.wantBarred(w.sites[1][0].sign(), Promise, laptop)
+		})
 	}
 }
 
-// This is expected to fail: it passes while the bug shows. At first the borders take the middlebox for a stalled hub, so nobody knocks.
-func TestKnownIssueASilentMiddleboxAtFirstHidesOneLaptopsWayByTCP(t *testing.T) {
+func TestANeighbourOfTheLastReleaseIsLetKnock(t *testing.T) {
 	t.Parallel()
-	if inTimeBehindAMiddlebox(t, 0, false) {
-		t.Error("the order came in time")
+	w := settled(t, 5, 1, 1, 1, 1, 1, 70)
+	border, laptop := w.sites[5][1], w.sites[5][2]
+	for format, want := range map[uint8]bool{5: true, 6: false} {
+		border.Receive(w.Now(), laptop.key, Message{Kind: Ask, Flags: Source, Format: format, Digest: laptop.held.Digest()})
+		told := slices.ContainsFunc(border.Drain().Sends, func(s Send) bool {
+			return s.Message.Kind == Closed && !slices.ContainsFunc(border.hubs.Others(), func(hub *peers.Peer) bool { return !border.hubs.In(s.Message.ClosedHubs, hub) })
+		})
+		if told != want {
+			t.Errorf("a neighbour that reads format %d was told that every hub is closed: %t", format, told)
+		}
 	}
 }

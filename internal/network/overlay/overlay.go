@@ -85,7 +85,6 @@ type Node struct {
 	names    *standing.Names
 	judge    *standing.Judge
 	search   *search.Searcher
-	doors    *search.Doors
 	callers  *load.Callers
 	uplink   *load.Uplink
 	reports  *load.Reports
@@ -112,8 +111,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.linker = choice.NewLinker(ev, table, list, at, n.reports)
 	n.names = standing.NewNames(ev, table, list, at, review)
 	n.judge = standing.NewJudge(ev, table, list, at, review, n.names)
-	n.doors = search.NewDoors(ev, table, list, at, asker)
-	n.search = search.New(ev, table, list, at, n.names, n.doors, asker)
+	n.search = search.New(ev, table, list, at, n.names, asker)
 	n.held = orders.NewHeld(ev)
 	n.pusher = orders.NewPusher(ev, table, list, at, review, n.held)
 	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Guests)
@@ -162,7 +160,6 @@ func (n *Node) Tick(now time.Duration) {
 	n.tendSpares()
 	n.judge.Update(n.liveness.Busy())
 	n.search.Look(n.judge.Verdict())
-	n.doors.Tend()
 	n.partners.FloodIfDue()
 	n.roll.Call()
 	n.servers.Tend()
@@ -208,8 +205,6 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 		n.noteAgreement(from, m)
 	case m.Kind == datagram.Seek:
 		n.servers.TakeSeek(from, m.Servers)
-	case m.Kind == datagram.Closed:
-		n.doors.Take(from, m.ClosedHubs)
 	case !n.ev.View.Known(from):
 	case m.Kind == datagram.Have:
 		n.held.TakeHave(from, m.Names)
@@ -244,14 +239,6 @@ func (n *Node) Carrying(now time.Duration) {
 func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)
 	n.partners.Consult(partners)
-}
-
-// Accepted says that the machine at a hub's address has taken a connection, which the hub may be too busy to serve.
-// A later call with false says that it was some other machine, such as a captive portal.
-func (n *Node) Accepted(now time.Duration, hub wire.Key, mayBeHub bool) {
-	if p := n.peers.Find(hub); p != nil {
-		n.doors.Accepted(now, p, mayBeHub)
-	}
 }
 
 // Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.

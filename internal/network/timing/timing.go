@@ -65,10 +65,8 @@ const (
 	// They make one patient dial between them in CrowdDial. If their NAT has no room for all, they make one by UDP
 	// in CrowdLook, but none waits longer than LongestLook between its tries.
 	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
-	// A knock is given up after Knock, just before a kernel would repeat it. One that awaits the borders' word is reconsidered after KnockAgain.
-	Knock, KnockAgain = 950 * time.Millisecond, 2 * time.Second
-	// Whatever has taken a hub's connections for Mute, and has answered none, no longer passes for that hub in a stall.
-	Mute = 2 * time.Minute
+	// A knock is given up after Knock, just before a kernel would repeat it.
+	Knock = 950 * time.Millisecond
 	// The other devices of the sites that are not lost try a silent hub once in MemberLook between them, which gets round 10,000 in 20 s.
 	// Their first tries are spread over FirstLook for each, up to half a round, in case it is soon back.
 	MemberLook, FirstLook = 2 * time.Millisecond, 30 * time.Millisecond

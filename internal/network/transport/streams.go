@@ -25,7 +25,6 @@ type streams struct {
 	cancels     concurrent[route.Hop, *context.CancelFunc]
 	serial      atomic.Uint64
 	accepted    places
-	onAccepted  atomic.Pointer[func(wire.Key, bool)]
 	onConnected atomic.Pointer[func(wire.Key)]
 }
 
@@ -170,12 +169,10 @@ func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
 func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(dialling, d.Within)
 	defer cancel()
-	began := time.Now()
 	raw, err := m.config.Network.DialTCP(ctx, d.Target)
 	if err != nil {
 		return nil, err
 	}
-	m.noteAccepted(d.Key, time.Since(began) >= d.Soonest)
 	conf := m.tls.Clone()
 	conf.ServerName = d.Name
 	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
@@ -184,9 +181,6 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
-		if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS || errors.Is(err, errWrongKey) {
-			m.noteAccepted(d.Key, false)
-		}
 		return nil, err
 	}
 	return conn, nil
@@ -194,15 +188,6 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 
 // HandleConnected has f told of each dial that has reached its peer.
 func (m *Mux) HandleConnected(f func(peer wire.Key)) { m.streams.onConnected.Store(&f) }
-
-// HandleAccepted has f told of each dial that is taken, before its handshake, and again if that shows some other machine.
-func (m *Mux) HandleAccepted(f func(peer wire.Key, mayBePeer bool)) { m.streams.onAccepted.Store(&f) }
-
-func (m *Mux) noteAccepted(peer wire.Key, mayBePeer bool) {
-	if f := m.streams.onAccepted.Load(); f != nil {
-		(*f)(peer, mayBePeer)
-	}
-}
 
 // serve runs a connection to its end. It calls opened before it reads anything.
 func (m *Mux) serve(ctx context.Context, conn *tls.Conn, remote netip.AddrPort, opened func(*stream)) {

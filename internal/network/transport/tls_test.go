@@ -3,7 +3,6 @@ package transport_test
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"testing"
 	"time"
@@ -57,32 +56,4 @@ func TestTCPNamesItsHostAndAcceptsOnlyThePeersKey(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAMiddleboxThatTakesADialTooSoonIsNoHub(t *testing.T) {
-	for name, middlebox := range map[string]bool{"with one": true, "with none": false} {
-		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T) {
-				m := newMesh(t, []wan.Site{public, {NAT: wan.Easy, Delay: 20 * time.Millisecond}}, spec{voucher: true}, spec{site: 1})
-				hub, d := m.devices[0], m.devices[1]
-				if middlebox {
-					d.Close()
-					d.config.Network = detour{d.tap, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }}
-					m.start(d)
-				}
-				m.link(d, hub)
-				m.settle(d, hub, route.Direct)
-				verdicts := make(chan bool, 100)
-				d.HandleAccepted(func(_ wire.Key, mayBeHub bool) { verdicts <- mayBeHub })
-				d.tap.dropIf(func([]byte) bool { return true })
-				m.until("a dial is taken", func() bool {
-					d.Try(hub.key, packet.Urgent, nil, true)
-					return len(verdicts) > 0
-				})
-				if <-verdicts == middlebox {
-					t.Errorf("it was taken for the hub: %v", middlebox)
-				}
-			})
-		})
-	}
 }

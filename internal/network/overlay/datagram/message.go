@@ -26,7 +26,7 @@ const (
 	Answer
 	// Seek names servers that their hubs cannot reach.
 	Seek
-	// Closed tells a LAN which hubs take no connection from its borders.
+	// Closed tells a neighbour of release 66a9f5b0 at which hubs it may knock.
 	Closed
 )
 

@@ -50,7 +50,7 @@ type plan struct {
 	scattered bool
 
 	tcp tcp
-	// Otherwise TCP follows one in looksPerDial of the looks, if that is set. With knocks, a knock follows each of the rest.
+	// With knocks, a knock follows each look that is not answered. A dial takes its place once in looksPerDial, if that is set.
 	looksPerDial int
 	knocks       bool
 }

@@ -12,6 +12,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -42,7 +43,6 @@ type Searcher struct {
 	hubs  *hubs.List
 	place *place.Place
 	names Names
-	doors *Doors
 	asker Asker
 
 	targets                          *column.Column[target]
@@ -53,15 +53,16 @@ type Searcher struct {
 type target struct {
 	// doubted is set if it is to be asked once.
 	doubted bool
-	// looks counts those by a device that is one of a crowd, and dialAt is when TCP follows the last, or pace.Never.
-	looks  int
-	dialAt time.Duration
+	// looks counts those by a device that is one of a crowd. TCP follows the last at dialAt, or pace.Never, and by dialWay.
+	looks   int
+	dialAt  time.Duration
+	dialWay datagram.Way
 }
 
 // New returns a Searcher that has not looked yet.
-func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, names Names, doors *Doors, asker Asker) *Searcher {
+func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, names Names, asker Asker) *Searcher {
 	return &Searcher{
-		ev: ev, peers: table, hubs: list, place: at, names: names, doors: doors, asker: asker,
+		ev: ev, peers: table, hubs: list, place: at, names: names, asker: asker,
 		targets: column.New(&table.Slots, target{dialAt: pace.Never}), lookedAt: event.LongAgo, doubtedAt: event.LongAgo,
 	}
 }
@@ -97,11 +98,8 @@ func (s *Searcher) Look(v standing.Verdict) {
 		return
 	}
 	s.asker.Ask(next, s.way(next, plan.tcp))
-	if plan.looksPerDial > 0 {
-		s.dialInTurn(next, plan.looksPerDial)
-	}
-	if plan.knocks && s.targets.Read(next.Slot).dialAt == pace.Never {
-		s.doors.knockUnlessHeard(next)
+	if plan.knocks {
+		s.followByTCP(next, plan.looksPerDial)
 	}
 	s.lookedAt = s.ev.Now
 	s.ev.Wake(s.ev.Now)
@@ -158,32 +156,30 @@ func (s *Searcher) way(hub *peers.Peer, t tcp) datagram.Way {
 	return datagram.Direct
 }
 
-// dialInTurn follows a look by UDP. If the hub has long been silent and its turn has come, it is tried by TCP too unless it
-// answers first. So a hub that stalls or returns is not buried in handshakes, however many were looking for it.
-func (s *Searcher) dialInTurn(hub *peers.Peer, every int) {
+// followByTCP follows a look by UDP with a knock, unless the hub answers first. So a hub that returns is not buried in handshakes, however many
+// were looking for it. One that takes connections and answers none is knocked at too, since a middlebox may be taking all but this device's.
+// If the hub has long been silent, one look in so many is followed by a patient dial.
+func (s *Searcher) followByTCP(hub *peers.Peer, looksPerDial int) {
 	t := s.targets.Edit(hub.Slot)
-	t.looks++
-	hasTurn := (t.looks+int(hub.Salt>>16))%every == 0 // at a phase of its own, since a whole site is lost at once
+	t.looks, t.dialAt, t.dialWay = t.looks+1, s.ev.Now+s.peers.Timeout(hub), datagram.Knock
+	hasTurn := looksPerDial > 0 && (t.looks+int(hub.Salt>>16))%looksPerDial == 0 // at a phase of its own, since a whole site is lost at once
 	if hasTurn && s.ev.Now-hub.OwedSince() >= timing.Idle {
-		t.dialAt = s.ev.Now + s.peers.Timeout(hub)
+		t.dialWay = datagram.Wide
 	}
 }
 
 // DialIfDue makes that try.
 func (s *Searcher) DialIfDue(p *peers.Peer) {
-	if s.ev.Due(s.targets.Read(p.Slot).dialAt) {
+	if t := s.targets.Read(p.Slot); s.ev.Due(t.dialAt) {
 		s.targets.Edit(p.Slot).dialAt = pace.Never
-		s.asker.Repeat(p, datagram.Wide)
+		s.asker.Repeat(p, t.dialWay)
 	}
 }
 
 // Asked follows every ask, by this search or not.
-func (s *Searcher) Asked(p *peers.Peer, way datagram.Way) {
+func (s *Searcher) Asked(p *peers.Peer) {
 	if s.targets.Read(p.Slot).doubted {
 		s.targets.Edit(p.Slot).doubted = false
-	}
-	if way == datagram.Wide {
-		s.doors.dialled(p)
 	}
 }
 
@@ -195,7 +191,6 @@ func (s *Searcher) Heard(p *peers.Peer) {
 	if s.targets.Read(p.Slot).dialAt != pace.Never {
 		s.targets.Edit(p.Slot).dialAt = pace.Never
 	}
-	s.doors.heard(p)
 }
 
 func (s *Searcher) askFirstChoices() {
@@ -218,5 +213,14 @@ func (s *Searcher) FellSilent(p *peers.Peer) {
 	s.doubtedAt = s.ev.Now
 	for _, hub := range s.hubs.Others() {
 		s.targets.Edit(hub.Slot).doubted = !hub.Silent()
+	}
+}
+
+// LetKnock follows an ask from a neighbour. One of release 66a9f5b0 knocks only at the hubs that its sources say are closed, so it is told that all are.
+func (s *Searcher) LetKnock(from wire.Key, format uint8) {
+	const lastFormat = 5
+	if format <= lastFormat && s.ev.Near(from) && CrowdAt(&s.place.Site, s.hubs).Large() {
+		all := s.hubs.SetOf(func(*peers.Peer) bool { return true })
+		s.ev.Send(from, datagram.Message{Kind: datagram.Closed, ClosedHubs: datagram.HubSet{0}.Union(all)}, datagram.Routed) // no datagram is empty
 	}
 }

@@ -90,7 +90,7 @@ func (r *Dialer) begin(p *peers.Peer, to directory.Target, within time.Duration)
 	}
 	d := &dial{key: p.Key, hop: event.Hop{Addr: to.Addr}, asked: r.ev.Now}
 	r.dials = append(r.dials, d)
-	r.ev.Out.Dials = append(r.ev.Out.Dials, event.Dial{Key: p.Key, Target: to, Within: within, Soonest: r.timeouts.Quickest() / 2})
+	r.ev.Out.Dials = append(r.ev.Out.Dials, event.Dial{Key: p.Key, Target: to, Within: within})
 	return d
 }
 

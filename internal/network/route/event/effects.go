@@ -34,8 +34,8 @@ type Send struct {
 type Dial struct {
 	Key wire.Key
 	directory.Target
-	// Within is how long the far machine has to take the connection. One that does before Soonest is some nearer machine.
-	Within, Soonest time.Duration
+	// Within is how long the far machine has to take the connection.
+	Within time.Duration
 }
 
 // A Snapshot is all that is needed to pass one peer's tunnel and link packets without the routes.

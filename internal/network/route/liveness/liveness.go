@@ -2,7 +2,6 @@
 package liveness
 
 import (
-	"cmp"
 	"time"
 
 	"qmesh/internal/network/route/event"
@@ -17,9 +16,8 @@ type Timeouts struct {
 	ways  *ways.Map
 	crowd *Crowd
 
-	// farRTT is that of peers beyond the LAN, and quickest the least that one has taken to answer.
-	farRTT   timing.RTT
-	quickest time.Duration
+	// farRTT is that of peers beyond the LAN.
+	farRTT timing.RTT
 }
 
 // NewTimeouts returns those of a device that has timed nothing.
@@ -30,14 +28,10 @@ func NewTimeouts(ev *event.Context, m *ways.Map, crowd *Crowd) *Timeouts {
 // AnsweredFromAfar follows an answer straight from a peer beyond the LAN.
 func (t *Timeouts) AnsweredFromAfar(p *peers.Peer) {
 	t.farRTT += (p.RTT - t.farRTT) / 4
-	t.quickest = min(cmp.Or(t.quickest, p.Took), p.Took)
 }
 
 // FarRTT is the usual round trip to such peers.
 func (t *Timeouts) FarRTT() timing.RTT { return t.farRTT }
-
-// Quickest is the least that one has taken, or 0.
-func (t *Timeouts) Quickest() time.Duration { return t.quickest }
 
 // Of is how long a peer may take to answer. Other peers beyond the LAN stand in for one that has not yet.
 func (t *Timeouts) Of(p *peers.Peer) time.Duration {

@@ -27,8 +27,6 @@ func describe(m overlay.Message) string {
 		return "an order"
 	case overlay.Seek:
 		return fmt.Sprint("seek of ", len(m.Servers))
-	case overlay.Closed:
-		return fmt.Sprintf("closed %x", m.ClosedHubs)
 	}
 	return fmt.Sprintf("%s flags %05b digest %x", [...]string{overlay.Have: "have", overlay.Want: "want", overlay.Ask: "ask", overlay.Answer: "answer"}[m.Kind], m.Flags, m.Digest>>47&0xff)
 }
@@ -178,7 +176,6 @@ func (d *stack) Receive(p simnet.Packet) {
 func (d *stack) openStream(dial route.Dial) {
 	d.Trace("dials %v", dial.Addr)
 	s := &stream{conn: d.Host.Dial(dial.Addr), hop: route.Hop{Addr: dial.Addr}, key: dial.Key, until: d.now() + dial.Within, dialledAt: d.now()}
-	s.conn.OnAnswer = func() { d.overlay.Accepted(d.now(), dial.Key, true) }
 	d.add(s)
 }
 

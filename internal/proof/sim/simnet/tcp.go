@@ -73,8 +73,6 @@ type Conn struct {
 	// Remote is the far end's address, as this end sees it.
 	Remote  netip.AddrPort
 	Dialled bool
-	// OnAnswer, if set, is called as a dial becomes Answered.
-	OnAnswer func()
 
 	nic   *nic
 	epoch int
@@ -325,9 +323,6 @@ func (c *Conn) read(program Program, p pending) {
 	h := c.nic.host
 	switch p.kind {
 	case synAck:
-		if c.OnAnswer != nil {
-			c.OnAnswer()
-		}
 		c.write(hello, nil, clientHello)
 	case hello:
 		if c.hungUp {
