@@ -86,7 +86,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 		case !l.member || l.peer == from:
 		case announce && (forLight || !r.onlyOutcomes(l)):
 			r.summarise(l, false)
-		case r.onlyOutcomes(l), r.batches(l):
+		case r.onlyOutcomes(l), r.batches(l), r.echoes(from, l.peer):
 		case l.followed && r.fromGateway(from): // it may be a batch
 			r.push(l, body(), maxBatch)
 		case l.following || l.followed:
@@ -104,6 +104,17 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	default:
 		r.pushOutcomes()
 	}
+}
+
+// echoes reports whether a device that is no hub would send one hub's news up to another. The
+// hubs tell each other, and if they cannot, this link's next digest shows that one is behind.
+func (r *Replica) echoes(from, to wire.Key) bool {
+	around := r.v.around
+	isHub := func(key wire.Key) bool {
+		_, found := slices.BinarySearchFunc(around.Hubs, key, wire.Key.Compare)
+		return found
+	}
+	return around != nil && isHub(from) && isHub(to) && !isHub(r.self)
 }
 
 func (r *Replica) addToBatch(from wire.Key, fresh *chain.Bundle) {

@@ -177,7 +177,7 @@ func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, erro
 	conf.ServerName = d.Name
 	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
 	conn := tls.Client(&corked{Conn: raw}, conf)
-	ctx, cancel = context.WithTimeout(dialling, timing.Claim)
+	ctx, cancel = context.WithTimeout(dialling, d.Greeting())
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()

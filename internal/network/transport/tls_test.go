@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
-	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"

@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
@@ -135,8 +136,16 @@ func (m *Monitor) insistsOn(p *peers.Peer) bool {
 
 // Way says how to ask a peer: in every way, if it is wanted and late.
 func (m *Monitor) Way(p *peers.Peer) datagram.Way {
-	if m.peers.Owes(p, peers.LateAfter) && p.Role != peers.Unwanted && !m.peers.InReserve(p) {
-		return datagram.Wide
+	switch {
+	case !m.peers.Owes(p, peers.LateAfter), p.Role == peers.Unwanted, m.peers.InReserve(p), m.canSpare(p):
+		return datagram.Direct
 	}
-	return datagram.Direct
+	return datagram.Wide
+}
+
+// canSpare reports whether a late hub has answered before, and M others have since. One of those is honest,
+// so the device has no need of it, and a dial would only add to the work of a hub that may be short of time.
+func (m *Monitor) canSpare(hub *peers.Peer) bool {
+	answeredSince := func(other *peers.Peer) bool { return m.peers.HeardSince(other, hub.OwedSince()) }
+	return hub.Answering() && slices.Contains(m.place.Far, hub) && peers.Count(m.place.Far, answeredSince) >= m.ev.M()
 }

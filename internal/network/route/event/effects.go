@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
 )
 
 // Reasons for dropping a packet, beside those of package wire.
@@ -37,6 +38,9 @@ type Dial struct {
 	// Within is how long the far machine has to take the connection.
 	Within time.Duration
 }
+
+// Greeting is how long the peer then has to answer the handshake. A knock has little, so that few await a hub that has stalled.
+func (d Dial) Greeting() time.Duration { return min(2*d.Within, timing.Claim) }
 
 // A Snapshot is all that is needed to pass one peer's tunnel and link packets without the routes.
 type Snapshot struct {

@@ -60,9 +60,9 @@ func (d *stack) tracePacket(verb string, hop route.Hop, p *datagram) {
 type stream struct {
 	conn *simnet.Conn
 	hop  route.Hop
-	// key is whom it was dialled for, at dialledAt.
-	key       wire.Key
-	dialledAt time.Duration
+	// key is whom it was dialled for. That peer must answer the handshake by greetBy.
+	key     wire.Key
+	greetBy time.Duration
 	// until is when it is given up: for a slow dial or handshake, for want of a claim, or for silence.
 	until time.Duration
 	// greeting is set once TLS has been given time of its own.
@@ -175,7 +175,7 @@ func (d *stack) Receive(p simnet.Packet) {
 
 func (d *stack) openStream(dial route.Dial) {
 	d.Trace("dials %v", dial.Addr)
-	s := &stream{conn: d.Host.Dial(dial.Addr), hop: route.Hop{Addr: dial.Addr}, key: dial.Key, until: d.now() + dial.Within, dialledAt: d.now()}
+	s := &stream{conn: d.Host.Dial(dial.Addr), hop: route.Hop{Addr: dial.Addr}, key: dial.Key, until: d.now() + dial.Within, greetBy: d.now() + dial.Greeting()}
 	d.add(s)
 }
 
@@ -237,7 +237,7 @@ func (d *stack) tendStreams() {
 	d.streamsAt = simnet.Never
 	for _, s := range slices.Clone(d.open) {
 		if s.until <= d.now() && s.hop.Stream == 0 && s.conn.Answered() && !s.greeting {
-			s.greeting, s.until = true, s.dialledAt+timing.Claim
+			s.greeting, s.until = true, s.greetBy
 		}
 		if s.until <= d.now() {
 			d.end(s)
