@@ -50,15 +50,23 @@ func (r *Reports) IsTight(p *peers.Peer) bool {
 	return r.Level(p) >= datagram.Tight && r.hubs.Has(p.Key)
 }
 
-// IsStrained reports whether a hub was congested lately.
-func (r *Reports) IsStrained(p *peers.Peer) bool { return r.ev.Now < r.said.Read(p.Slot).strainedUntil }
+// IsStrained reports whether a hub was congested lately. That ends at another time for each caller, or all would dial it at once.
+func (r *Reports) IsStrained(p *peers.Peer) bool {
+	return r.wasCongested(p, p.Share(timing.Upgrade))
+}
+
+func (r *Reports) wasCongested(hub *peers.Peer, beyond time.Duration) bool {
+	until := r.said.Read(hub.Slot).strainedUntil
+	return until > 0 && r.ev.Now < until+beyond
+}
 
 // IsFull reports whether a hub has asked this device to prefer others.
 func (r *Reports) IsFull(p *peers.Peer) bool { return r.ev.Now < r.said.Read(p.Slot).fullUntil }
 
 // Congested reports whether any hub was lately, this device included.
 func (r *Reports) Congested() bool {
-	return r.ev.Now < max(r.rumourUntil, r.own.congestion.strainedUntil) || slices.ContainsFunc(r.hubs.Others(), r.IsStrained)
+	lately := func(hub *peers.Peer) bool { return r.wasCongested(hub, 0) }
+	return r.ev.Now < max(r.rumourUntil, r.own.congestion.strainedUntil) || slices.ContainsFunc(r.hubs.Others(), lately)
 }
 
 // Publish returns Congested, which this device's checks on its LAN then repeat, and the bytes a second that each congested hub has room for.

@@ -15,6 +15,9 @@ import (
 // So many needless handshakes are made at once, and then so many a second.
 const needlessBurst, needlessRate = 8, 2
 
+// A caller that waits for an answer repeats its check several times in stillHeard. So one that has not been heard for that long has lost its UDP.
+const stillHeard = 1500 * time.Millisecond
+
 // Handshakes spares a hub those that it does not need.
 //
 // A caller cannot tell a hub that is late from a firewall that drops UDP, so it dials. Those handshakes would take what little
@@ -76,8 +79,8 @@ func (h *Handshakes) hearsFrom(addr netip.Addr, congested bool) bool {
 	switch {
 	case congested && h.ev.Within(timing.MaxTimeout, h.served[addr]): // one connection brings a whole site its orders
 		return true
-	case congested, h.ev.Within(timing.MaxTimeout, h.crowdedAt): // it may be losing their datagrams
-		return h.ev.Now-h.heard[addr] <= timing.Idle
+	case congested, h.ev.Within(timing.MaxTimeout, h.crowdedAt): // it may be losing some of their datagrams
+		return h.ev.Now-h.heard[addr] <= stillHeard
 	}
 	return h.ev.Now-h.heard[addr] <= 2*timing.MinTimeout // no caller dials sooner after losing its UDP
 }

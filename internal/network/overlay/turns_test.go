@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/timing"
+)
+
+func isOffer(order wire.Key, s Send) bool { return string(s.Message.Order) == string(order[:]) }
+
+func roamers(t *testing.T, hubs, count int) (w *world, all []*device) {
+	t.Parallel()
+	w = roaming(t, hubs, count, 0, func(*device, *Surroundings) {})
+	return w, w.devices[hubs:]
+}
+
+func TestHubsSendFewerCopiesThanTheyHaveCallers(t *testing.T) {
+	w, all := roamers(t, 8, 100)
+	w.After(0, func() { w.devices[0].sign() })
+	copies := w.count(Promise, func(_, to *device, s Send) bool { return s.Message.Kind == Offer && slices.Contains(all, to) })
+	if callers := datagram.Turns * len(all); copies < len(all) || copies > callers/2 {
+		t.Errorf("%d copies for %d callers", copies, callers)
+	}
+}
+
+func TestOneBurstOfLossCannotTakeEveryCopy(t *testing.T) {
+	w, all := roamers(t, 8, 20)
+	end := w.Now() + rtt/2 + lastTurn
+	w.drops = func(from, to *device, _ Send) bool {
+		return slices.Contains(all, from) || slices.Contains(all, to) && w.Now() < end-timing.Turn/2 // and no check gets through
+	}
+	w.wantBarred(w.devices[0].sign(), lastTurn+rtt+timing.Grain)
+}
+
+func TestLiarsInTheFirstTurnsCostOnlyThoseTurns(t *testing.T) {
+	w, all := roamers(t, 8, 1)
+	far := all[0].place.Far
+	liars := len(far) - 1
+	for _, hub := range far[:liars] {
+		w.byKey[hub.Key].lying = true
+	}
+	w.wantBarred(w.byKey[far[liars].Key].sign(), time.Duration(liars)*timing.Turn+rtt/2+timing.Grain, all...)
+}
+
+// Release 66a9f5b0 takes any bit of the third byte of an answer for Full.
+func TestOnlyAnAskGivesATurn(t *testing.T) {
+	turn := datagram.Turn{Index: 2, Last: 3}
+	if m, _ := Decode(Message{Kind: Ask, Turn: turn}.Encode()); m.Turn != turn || m.Full {
+		t.Errorf("it read %+v", m)
+	}
+	if b := (Message{Kind: Answer, Turn: turn}).Encode(); b[2] != 0 {
+		t.Errorf("an answer is %x", b)
+	}
+}
+
+func TestALateHubIsSentNeitherOrdersNorDials(t *testing.T) {
+	w, all := roamers(t, 4, 20)
+	late := w.devices[3]
+	late.off = true
+	w.After(0, func() { w.devices[0].sign() })
+	burdens := func(from, to *device, s Send) bool {
+		return to == late && slices.Contains(all, from) && (s.Message.Kind == Offer || s.Way == Wide)
+	}
+	if n := w.count(time.Second, burdens); n > 0 {
+		t.Errorf("its callers sent it %d", n)
+	}
+}
+
+// The roamer lacks the list of a large removal throughout, and loses every copy of the theft's order for a second.
+func TestATheftIsRepairedBesideALongList(t *testing.T) {
+	w, all := roamers(t, 1, 1)
+	hub, healAt := w.devices[0], w.Now()+2*time.Second
+	w.drops = func(_, to *device, s Send) bool {
+		return s.Message.Kind == 0 || s.Message.Kind == Offer && w.Now() < healAt
+	}
+	hub.signMany()
+	w.pass(time.Second)
+	theft := hub.sign()
+	w.wantBarred(theft, time.Second+timing.Round, all...)
+	w.pass(rtt + timing.AfterOrder + timing.Grain)
+	if n := w.count(Promise, func(_, _ *device, s Send) bool { return isOffer(theft, s) }); n > 0 {
+		t.Errorf("it was sent %d more times, though the digest showed it", n)
+	}
+}
+
+// The hubs have barred more keys than the site, and are too busy to answer it.
+func TestAnOrderThatNoHubHoldsGoesFirstOnANewConnection(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 3, 1, 1, 1, 1)
+	hub, gateway := w.devices[0], w.devices[3]
+	w.drops = crossing(3)
+	order := gateway.sign()
+	hub.sign()
+	hub.sign()
+	w.pass(time.Minute)
+	connect := func() { gateway.do(func(now time.Duration) { gateway.Connected(now, hub.key) }) }
+	w.drops = func(from, to *device, s Send) bool {
+		return to == gateway || from == gateway && s.Message.Kind != Offer
+	}
+	connect()
+	w.wantBarred(order, rtt, hub)
+
+	w.drops = nil
+	w.pass(time.Minute)
+	other := gateway.peers.Find(hub.key)
+	other.Said.Digest = 0
+	w.After(0, connect)
+	if n := w.count(rtt, func(_, _ *device, s Send) bool { return isOffer(order, s) }); n > 0 {
+		t.Errorf("it was sent %d more times after the hubs had shown it", n)
+	}
+}
+
+func TestAnOrderThatNoHubHoldsIsTradedToOneThatIsAhead(t *testing.T) {
+	w, hub, gateway := deafGateway(t)
+	order := gateway.sign()
+	hub.sign()
+	hub.sign()
+	w.pass(time.Minute)
+	if !slices.ContainsFunc(gateway.drawn(hub), func(s Send) bool { return isOffer(order, s) }) {
+		t.Error("the hub's ask did not draw it")
+	}
+}
