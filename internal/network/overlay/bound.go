@@ -29,7 +29,7 @@ type Case struct {
 
 // Bound is how long an order can take to reach a device, from the later of its signing and the last change to the
 // network, if no packet is lost. A hub that holds the order must then be open to the device's site, by UDP
-// or TCP. If it is not among the first that they ask, add timing.FirstPass to a case that is not Split.
+// or TCP. If it is not among the first that they ask, add Detour to a case that is not Split.
 func Bound(c Case) time.Duration {
 	timeout, crowd := timing.RTT(c.RTT).Timeout(), search.Crowd{Neighbours: c.Neighbours, Hubs: c.Hubs}
 	// A TLS connection and its check, the order, and its way over a LAN.
@@ -54,3 +54,6 @@ func Bound(c Case) time.Duration {
 	}
 	return max(notice+timing.FirstPass, timing.Pass+peers.SilentAfter*timeout) + fetch
 }
+
+// Detour is how much longer a device takes to reach a hub that is not among the first that it asks. It gives the next one a timeout, and then tries all.
+func Detour(rtt time.Duration) time.Duration { return timing.RTT(rtt).Timeout() + timing.FirstPass }

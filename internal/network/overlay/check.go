@@ -152,6 +152,9 @@ func (n *Node) answered(from wire.Key, m Message) {
 		return
 	}
 	n.uplink.Answered(from, took)
+	if eased := n.reports.Level(p) > 0 && m.Congestion == 0; n.hubs.Has(from) && (eased || len(m.Silent) < len(p.Said.Silent)) {
+		n.search.Mending()
+	}
 	n.takeFlags(p, m)
 	n.hear(p)
 	n.names.Take(p, m.Silent)

@@ -118,8 +118,6 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 		return timing.Steady + p.Share(timing.Linger)
 	case l.hubs.Has(p.Key) && l.mayLackHubs():
 		return timing.Steady
-	case l.addsToBorders(p): // it has taken more hubs while some are silent, and will mostly have let them go by then
-		return timing.Idle
 	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
 		return 0
 	}
@@ -145,17 +143,6 @@ func (l *Linker) onlyMovesBack(p *peers.Peer) bool {
 // goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.
 func (l *Linker) goesByRank(p *peers.Peer) bool {
 	return !l.place.Voucher && len(l.place.Members) > 0 && !l.place.IsGateway(p.Key)
-}
-
-// addsToBorders reports whether this is a border beside a gateway, and has or is making a link to a sound hub that has barred the same keys as another.
-func (l *Linker) addsToBorders(p *peers.Peer) bool {
-	if beside := l.place.PlainBorder() && l.place.Gateway != nil; !beside || !l.hubs.HasOffSite(p.Key) {
-		return false
-	}
-	return slices.ContainsFunc(l.place.Far, func(hub *peers.Peer) bool {
-		linked := hub.Link() == peers.Dialling || hub.Link() == peers.Outbound
-		return linked && l.peers.Sound(hub) && hub.Said.Digest == p.Said.Digest
-	})
 }
 
 // mayLackHubs reports whether a member of a large mesh has just started, and knows no more hubs than its invitation names.

@@ -12,7 +12,7 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// Spares leaves a lone device one link. Orders, checks and leases are datagrams, so its other hubs need none for those.
+// Spares leaves a lone device, or a border beside a gateway, one link to the hubs. Orders, checks and leases are datagrams, so its other hubs need none for those.
 // The link carries the log, and its hub may be dead or lying. So the other hubs say how long their logs are, in each answer
 // and after each entry, and the device links to them too if a difference lasts.
 type Spares struct {
@@ -47,7 +47,17 @@ func (s *Spares) Length() uint32 { return uint32(s.ev.View.Position) + 1 }
 func (s *Spares) wantsOne(lost bool) bool {
 	at := s.place
 	alone := !at.Voucher && len(at.Members)+len(at.Gateways) == 0
-	return alone && s.ev.Member() && !s.ev.View.Attended && !lost
+	return (alone || s.bordersWhileHubsAreSilent()) && s.mayGoByChecks(lost)
+}
+
+// bordersWhileHubsAreSilent reports whether this is a border beside a gateway, which has several hubs only until its own returns.
+func (s *Spares) bordersWhileHubsAreSilent() bool {
+	passedOver := func(p *peers.Peer) bool { return p.Role == peers.PassedOver && !s.ev.Near(p.Key) }
+	return s.place.PlainBorder() && s.place.Gateway != nil && slices.ContainsFunc(s.peers.All(), passedOver)
+}
+
+func (s *Spares) mayGoByChecks(lost bool) bool {
+	return s.ev.Member() && !s.ev.View.Attended && !lost
 }
 
 // unlink follows the choice of sources. A link that stands is kept. A new one goes to the first hub, and to the next as well if that one has had time to take it.

@@ -23,6 +23,9 @@ import (
 	"qmesh/internal/network/timing"
 )
 
+// When a fault seems to be ending, a device tries the hubs that it would rather have mostRetries times, retryGap apart.
+const mostRetries, retryGap = 3, 2 * time.Second
+
 // An Asker sends checks.
 type Asker struct {
 	// Repeat sends the last ask again, so that the next is not put off.
@@ -47,6 +50,9 @@ type Searcher struct {
 
 	targets                          *column.Column[target]
 	lookedAt, doubtedAt, recoveredAt time.Duration
+	// retries counts the tries of its passed-over hubs that are still to come. The next is due at retryAt.
+	retries int
+	retryAt time.Duration
 }
 
 // A target is the search's note of one hub.
@@ -64,6 +70,7 @@ func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place
 	return &Searcher{
 		ev: ev, peers: table, hubs: list, place: at, names: names, asker: asker,
 		targets: column.New(&table.Slots, target{dialAt: pace.Never}), lookedAt: event.LongAgo, doubtedAt: event.LongAgo,
+		retryAt: event.LongAgo,
 	}
 }
 
@@ -74,6 +81,7 @@ func CrowdAt(site *place.Site, list *hubs.List) Crowd {
 
 // Look asks the hub that has waited longest, if it is time.
 func (s *Searcher) Look(v standing.Verdict) {
+	s.retryPassedOver()
 	var sought []*peers.Peer
 	plan, ok := planSearch(situation{
 		Verdict: v, Crowd: CrowdAt(&s.place.Site, s.hubs), members: s.ev.View.Roster.Len(),
@@ -187,6 +195,7 @@ func (s *Searcher) Asked(p *peers.Peer) {
 func (s *Searcher) Heard(p *peers.Peer) {
 	if p.Silent() && s.hubs.HasOffSite(p.Key) {
 		s.askFirstChoices()
+		s.Mending()
 	}
 	if s.targets.Read(p.Slot).dialAt != pace.Never {
 		s.targets.Edit(p.Slot).dialAt = pace.Never
@@ -201,6 +210,28 @@ func (s *Searcher) askFirstChoices() {
 	for _, p := range s.peers.All() {
 		if p.Best && p.Silent() {
 			s.peers.Prompt(p)
+		}
+	}
+}
+
+// Mending follows a sign that a fault is ending. Hubs seldom all return in the same instant, so those that this device has passed over
+// get a few more tries. It is then back with its own hubs in seconds, and not at the search's pace. A sign that comes and goes causes no more.
+func (s *Searcher) Mending() {
+	if s.retries == 0 && s.ev.Now-s.retryAt >= retryGap {
+		s.retries, s.retryAt = mostRetries, s.ev.Now+timing.Round
+		s.ev.Wake(s.retryAt)
+	}
+}
+
+func (s *Searcher) retryPassedOver() {
+	if s.retries == 0 || !s.ev.Due(s.retryAt) {
+		return
+	}
+	s.retries, s.retryAt = s.retries-1, s.ev.Now+retryGap
+	s.ev.Wake(s.retryAt)
+	for _, hub := range s.hubs.Others() {
+		if hub.Role == peers.PassedOver && s.ev.Now-hub.AskedAt() > retryGap/2 {
+			s.peers.Prompt(hub)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func bound(c Case) time.Duration {
 		Neighbours: c.Neighbours, Hubs: c.Hubs, OnlyTCP: c.OnlyTCP,
 	})
 	if c.Kind == Plain {
-		limit += timing.FirstPass
+		limit += overlay.Detour(c.RTT)
 	}
 	return limit
 }
