@@ -160,6 +160,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	n.names.Take(p, m.Silent)
 	n.names.TakeLack(p, m.Flags)
 	n.reports.TakeFull(p, m.Full)
+	n.reports.TakeNews(p, m.Digest != n.held.Digest() || m.Length != n.chooser.Spares.Length())
 	n.reports.TakeLevel(p, m.Congestion)
 	if hasRestarted(p, m, p.AnswerTo()) {
 		n.hangUp(p)

@@ -16,9 +16,9 @@ import (
 
 // Load says which hubs should be spared handshakes.
 type Load interface {
-	// A hub is tight if it has no room for any, and strained if it was congested lately. One that is full has too many callers.
+	// A hub is tight if it has no room for any, and recovering if it was congested lately. One that is full has too many callers.
 	IsTight(*peers.Peer) bool
-	IsStrained(*peers.Peer) bool
+	IsRecovering(*peers.Peer) bool
 	IsFull(*peers.Peer) bool
 	// Congested reports whether any hub was lately.
 	Congested() bool
@@ -103,7 +103,7 @@ func (l *Linker) hasRoom(p *peers.Peer) bool {
 	switch {
 	case l.load.IsTight(p):
 		return false
-	case l.load.IsStrained(p), l.load.IsFull(p):
+	case l.load.IsRecovering(p), l.load.IsFull(p):
 		return p.Role != peers.Source || !slices.ContainsFunc(l.place.Sources, (*peers.Peer).Linked)
 	}
 	return true
@@ -118,6 +118,8 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 		return timing.Steady + p.Share(timing.Linger)
 	case l.hubs.Has(p.Key) && l.mayLackHubs():
 		return timing.Steady
+	case l.addsToBorder(p): // its neighbours' word on a hub may only be stale
+		return timing.Pass
 	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
 		return 0
 	}
@@ -143,6 +145,17 @@ func (l *Linker) onlyMovesBack(p *peers.Peer) bool {
 // goesByRank reports whether a peer was chosen by this device's rank on its LAN, which changes as its neighbours start.
 func (l *Linker) goesByRank(p *peers.Peer) bool {
 	return !l.place.Voucher && len(l.place.Members) > 0 && !l.place.IsGateway(p.Key)
+}
+
+// addsToBorder reports whether this is a border beside a gateway, and has or is making a link to a sound hub that has barred the same keys as another.
+func (l *Linker) addsToBorder(p *peers.Peer) bool {
+	if beside := l.place.PlainBorder() && l.place.Gateway != nil; !beside || !l.hubs.HasOffSite(p.Key) {
+		return false
+	}
+	return slices.ContainsFunc(l.place.Far, func(hub *peers.Peer) bool {
+		linked := hub.Link() == peers.Dialling || hub.Link() == peers.Outbound
+		return linked && l.peers.Sound(hub) && hub.Said.Digest == p.Said.Digest
+	})
 }
 
 // mayLackHubs reports whether a member of a large mesh has just started, and knows no more hubs than its invitation names.

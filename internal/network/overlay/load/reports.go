@@ -35,6 +35,8 @@ type report struct {
 	congestion
 	// fullUntil is set if the hub still says that it is full at leaveAt.
 	leaveAt, fullUntil time.Duration
+	// differs is the last argument to TakeNews.
+	differs bool
 }
 
 // NewReports returns an empty set of reports. own is this device's uplink.
@@ -50,14 +52,21 @@ func (r *Reports) IsTight(p *peers.Peer) bool {
 	return r.Level(p) >= datagram.Tight && r.hubs.Has(p.Key)
 }
 
-// IsStrained reports whether a hub was congested lately. That ends at another time for each caller, or all would dial it at once.
-func (r *Reports) IsStrained(p *peers.Peer) bool {
-	return r.wasCongested(p, p.Share(timing.Upgrade))
+// IsStrained reports whether a hub was congested lately.
+func (r *Reports) IsStrained(p *peers.Peer) bool { return r.ev.Now < r.said.Read(p.Slot).strainedUntil }
+
+// IsRecovering reports whether a hub is best left without a new link for now. That goes on for minutes after its strain, and ends
+// at another time for each caller, or all would dial it at once. It does not hold while the hub has news to give or take.
+func (r *Reports) IsRecovering(p *peers.Peer) bool {
+	said := r.said.Read(p.Slot)
+	return r.IsStrained(p) || said.strainedUntil > 0 && !said.differs && r.ev.Now < said.strainedUntil+p.Share(timing.Linger)
 }
 
-func (r *Reports) wasCongested(hub *peers.Peer, beyond time.Duration) bool {
-	until := r.said.Read(hub.Slot).strainedUntil
-	return until > 0 && r.ev.Now < until+beyond
+// TakeNews notes whether a hub's answer differs from this device's log or bars.
+func (r *Reports) TakeNews(p *peers.Peer, differs bool) {
+	if r.said.Read(p.Slot).strainedUntil > 0 {
+		r.said.Edit(p.Slot).differs = differs
+	}
 }
 
 // IsFull reports whether a hub has asked this device to prefer others.
@@ -65,8 +74,7 @@ func (r *Reports) IsFull(p *peers.Peer) bool { return r.ev.Now < r.said.Read(p.S
 
 // Congested reports whether any hub was lately, this device included.
 func (r *Reports) Congested() bool {
-	lately := func(hub *peers.Peer) bool { return r.wasCongested(hub, 0) }
-	return r.ev.Now < max(r.rumourUntil, r.own.congestion.strainedUntil) || slices.ContainsFunc(r.hubs.Others(), lately)
+	return r.ev.Now < max(r.rumourUntil, r.own.congestion.strainedUntil) || slices.ContainsFunc(r.hubs.Others(), r.IsStrained)
 }
 
 // Publish returns Congested, which this device's checks on its LAN then repeat, and the bytes a second that each congested hub has room for.
