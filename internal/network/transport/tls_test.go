@@ -6,10 +6,8 @@ import (
 	"net"
 	"testing"
 
-	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
-	"qmesh/internal/network/route"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/wan"
 )
