@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -69,5 +70,54 @@ func TestAKeyAtAnAgentStillVotesWhereApprovalsDecideNothing(t *testing.T) {
 	w.expect("new")
 	if slices.ContainsFunc(w.mesh.Nodes(), func(n *chain.Node) bool { return n.Roster != nil }) {
 		t.Fatalf("something waits\n%s", w)
+	}
+}
+
+// admin2 proposed a change under the four admins, so it cannot pass that. admin3 cannot deny its own, which leaves one denial of the two.
+func TestAgentsOpenNoTermThatNobodyCouldSave(t *testing.T) {
+	w := newAgentWorld(t, 4)
+	retirement := w.propose(2, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(4).Public()}})
+	dark := w.mesh.Clone()
+	w.approve(w.mesh, retirement, 1, 3)
+	w.agents(1, 3)
+	w.propose(2, dark, w.add("unseen"))
+	_ = w.finish(w.begin(2, dark), dark, signer.Options{Again: true})
+	w.propose(3, w.mesh, w.add("slow"))
+	wanted := w.propose(1, w.mesh, w.add("wanted"))
+	w.sync(dark)
+	w.approve(w.mesh, wanted, 3)
+	w.agents(1, 2, 3)
+	before := len(w.mesh.Nodes())
+	if w.agents(1, 2, 3); len(w.mesh.Nodes()) > before || w.has("wanted") || w.item(wanted).Holdup == "" {
+		t.Fatalf("want no more terms, and a word on who can free the change\n%s", w)
+	}
+}
+
+func TestAgentsCloseAFormerQuorumUnlessAnAdminObjects(t *testing.T) {
+	closes := func(w *world, admin int) (id string) {
+		s := w.begin(admin, w.mesh)
+		item, due := s.Closing()
+		if !due {
+			return ""
+		}
+		w.must(s.Approve(item))
+		w.must(w.finish(s, w.mesh, signer.Options{Unattended: true}))
+		return item.ID
+	}
+	for _, objects := range []bool{false, true} {
+		w := newAgentWorld(t, 5)
+		if closes(w, 1) != "" {
+			t.Fatal("there is no former quorum")
+		}
+		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(5).Public()}}), 2, 3)
+		w.agents(1, 2, 3)
+		if id := closes(w, 1); objects {
+			w.reject(id, 4)
+		}
+		closes(w, 2)
+		closes(w, 3)
+		if w.agents(1, 2, 3); (signer.FormerPower(w.mesh) != "") != objects {
+			t.Errorf("an admin objects: %v, and %q\n%s", objects, signer.FormerPower(w.mesh), w)
+		}
 	}
 }

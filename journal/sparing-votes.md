@@ -1,0 +1,60 @@
+# Why did approved changes wait, and what may an agent do by itself?
+
+## The problem
+
+A model's study of 66a9f5b0 simulated months of 600 proposals. With five, six or seven of nine admins answering each day, 60%, 30% and 20% of approved changes did not land at their fifth approval.
+An admin can never deny a change that it has voted for (A4), and every approval was also a vote. So a slow or withdrawn change with a few approvals held up all that was behind it.
+
+## Options
+
+The figures are the study's, as the share of changes that were late with 5 / 6 / 7 admins answering.
+
+| option | late, % | verdict |
+|---|---|---|
+| no agents | 60 / 30 / 20 | |
+| nine agents that vote as people do | 10 / 7 / 4 | early votes still use up the denials |
+| **nine agents, and only the proposer votes for an undecided change** | 0.1 / 0 / 0 | chosen. It changes only the planner |
+| nine agents, and nobody votes for an undecided change | 0 | proposals would need a new message, and a new rule of what is safe to sign |
+
+As built, none of 1,205, 1,221 and 1,216 changes was late (`TestMonthsOnARota`, three months each). That test is harder than the study's in two ways: an admin cannot answer while its agent is down, as with a phone, and one proposal in twenty has a single dissenter.
+
+## How a command knows that its key has an agent
+
+A sparing approval with no agent behind it would need a second command for every change. A flag can be forgotten, and a mark in the vote record outlives the agent.
+So the agent holds a file lock, which the system drops when the process ends. An agent that dies after its owner has approved costs that change one vote, which any other admin can give.
+
+## What the storms added
+
+The prototype's agents never raced and never met a partition. In the simulator they now run on their own timers, go down, and sit at other devices than their owners.
+
+- **Agents outbid each other for ever** with openers that nobody could save. See [the bug](bugs/agents-open-terms-that-nobody-can-save.md).
+- **A wrong guess: that agents always land a decided change.** In 4 of 1,271 debates with an agent for everyone, too few admins could deny a change in the way.
+  One that was traced had been proposed under earlier admins, at a cut-off site. People must then decide that change, and `pending` names them.
+- The prototype dropped every undecided change from a proposer's opener. It is now carried if too few could deny it, and so is the addition of a device that the new change names.
+
+## Closing a former quorum
+
+The rules let a key sign a closing only with its owner's approval, and those rules were not to change. So each agent gives that approval itself, after its own roll call, and the log still needs k of them.
+
+- Every agent drafts the same change, with no nonce or time. Agents that race therefore propose one entry.
+- A restored voucher takes a new saved entry for the admins' word that the mesh is to go on. So an agent approves no closing unless a quorum of vouchers answers.
+- The first version proposed nothing while any entry waited, or any change of admins was undecided. A rejected entry can wait for ever, and 20 of 400 debates never closed.
+- **The cost:** with fewer than k agents, the closing waits for people, and is in the way of later changes until they approve it. No agent can know how many others there are. Guessing that from the times of votes was considered, and not built.
+
+## A rejecter's denial
+
+A rejection is no denial, and the planner opened a term only once a later change was decided. By then the rejecter had often left. It now opens the term in the command that rejects, or that approves something behind the rejected change.
+
+| rule, with no agents, in two months of 10 proposals a day | late, of 417 | commands that only voted |
+|---|---|---|
+| as before | 77 | 171 |
+| **deny at once, unless the change has more backers than rejecters** | 77 | 170 |
+| always deny at once | 80 | 163 |
+
+So it frees the story that prompted it, and does nothing measurable for a month. At first the next proposal still queued behind the rejected change, because an opener with one vote ranked as a lure. An opener that drops only losing changes no longer does.
+If that proposal is made before the rejecter's command, its proposer cannot deny it, and the wait is needed. Only agents help then.
+
+## Agents and restored vouchers
+
+One snapshot can rewind a voucher and the record of an agent beside it, and leave no sign on the record. Such an agent could have stayed silent, but its owner's next command would then have vouched from the same record.
+So both answer that they cannot vouch. That also counts as attending, so the voucher goes on to its roll call if too few records are sound.
