@@ -278,3 +278,23 @@ func TestAnOrderThatNewVouchersHeldEarlierEndsNoLeaseSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeRemovalIsProvedForADeviceThatHasGoneOff(t *testing.T) {
+	m := newMesh(t, 2, 3)
+	gateways, laptops := m.clinics(2, 3)
+	admin, closed := laptops[0], laptops[3]
+	var keys []wire.Key
+	for i := range 300 {
+		keys = append(keys, wire.Key{byte(i >> 8), byte(i), 1})
+	}
+	admin.take(m.org.Removal(keys, m.org.Admins[:5]...))
+	m.run(time.Minute, nil)
+	closed.crash()
+	admin.propose(m.org.Change(roster.Change{Remove: keys}))
+	m.run(time.Minute, nil)
+	gateways[1].crash()
+	gateways[1].boot()
+	if r := admin.inquire(keys[299], 9*time.Second); len(r.Missing) > 0 || len(receipt.Verify(m.org.Scope, keys[299], r.Receipts)) != 6 {
+		t.Errorf("missing: %v", r.Missing)
+	}
+}
