@@ -114,7 +114,7 @@ func (d *draft) merge(c *Change) *Change {
 		return c
 	}
 	rest.Edit = slices.Clone(c.Edit)
-	of := m.byMember()
+	of := m.byMember(rest.Edit)
 	for i, e := range rest.Edit {
 		of(e.Key).member(&rest.Edit[i])
 	}
@@ -139,6 +139,7 @@ func (m *merge) findRivals(c *Change) {
 	known := min(unseen, held)
 	m.blind = m.blindSpotOf(unseen - known)
 	followed, revision := nonces(c.Follows), s.Revision-known
+	m.rivals = slices.Grow(m.rivals, int(known))
 	for _, p := range s.Precedents[held-known:] {
 		if m.among(p, followed) || p.FirstLogged > 0 && p.FirstLogged <= c.Base {
 			p = &Change{}
@@ -274,18 +275,24 @@ func (m *merge) takes(key wire.Key, kind topic, is func(MemberEdit) bool) bool {
 	})
 }
 
-// byMember returns a function that gives the merge as it concerns one member. Its rivals
+// byMember returns a function that gives the merge as it concerns the member in one of some edits. Its rivals
 // hold only their edits of that member, so that the work does not grow with the other edits.
-func (m *merge) byMember() func(wire.Key) *merge {
+func (m *merge) byMember(edits []MemberEdit) func(wire.Key) *merge {
 	if !m.mergesExactly() {
 		return func(wire.Key) *merge { return m }
 	}
 	index := sync.OnceValue(func() map[wire.Key][]rival {
-		rivals := map[wire.Key][]rival{}
+		rivals := make(map[wire.Key][]rival, len(edits))
+		for i := range edits {
+			rivals[edits[i].Key] = nil
+		}
 		for _, p := range m.rivals {
 			m.work.spend(len(p.Edit))
 			for _, e := range p.Edit {
-				own := rivals[e.Key]
+				own, asked := rivals[e.Key]
+				if !asked {
+					continue
+				}
 				if len(own) == 0 || own[len(own)-1].revision != p.revision {
 					own = append(own, p)
 				}
