@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -37,15 +36,8 @@ type weekClinic struct {
 // weekLease stands for two days.
 const weekLease = 36 * time.Second
 
-// The week takes two minutes, mostly in waiting for leases. It starts at once, since its turn among the parallel tests may come last.
 func TestAWeekOfOneITLead(t *testing.T) {
-	var running sync.WaitGroup
-	running.Go(func() { t.Run("week", playWeek) })
 	t.Parallel()
-	running.Wait()
-}
-
-func playWeek(t *testing.T) {
 	ns.Need(t, "ping", "nft", "wireguard-go", "wg", "wg-quick")
 	desks := newDesks(t, loopback{t, t.TempDir()}.serve)
 	w := &week{Mesh: ns.NewMesh(t, 3), t: t}
