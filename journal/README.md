@@ -25,6 +25,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [loading-the-membership](loading-the-membership.md) | What do 9,800 members cost each start and each command? |
 | [long-commands](long-commands.md) | What does a long queue or a long log cost a command? |
 | [thefts-and-the-queue](thefts-and-the-queue.md) | How does a theft reach an admin past a thousand waiting changes, or past agents that do not answer? |
+| [passkeys-and-agents](passkeys-and-agents.md) | How can a phone approve for a key at an agent, through a desk that is not trusted? |
 | [sparing-votes](sparing-votes.md) | Why did approved changes wait, and what may an agent do by itself? |
 | [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
 | [visits](visits.md) | How does a bounded journal keep what a thief reached, when the thief can fill it? |

@@ -7,11 +7,11 @@ two taps, without handing the quorum to whoever runs a server.
 
 ## Options
 
-Only the last was built. The others fail a requirement, so there was nothing to measure.
+Only the last was built at first. The others fail a requirement, so there was nothing to measure.
 
 | option | verdict |
 |---|---|
-| the server holds the key, and a passkey authorises each use | a break-in takes the key at rest, with the admin asleep |
+| the server holds the key, and a passkey authorises each use | a break-in takes the key at rest, with the admin asleep. It was [built later](passkeys-and-agents.md), with the key at an agent |
 | the passkey itself is the admin's key | it signs WebAuthn's envelope and not an order's bytes, which older devices must still obey. And each vote of a queue would be a tap |
 | a signer in JavaScript | a second implementation of the safety rules, where one slip is evidence of double-signing |
 | a native app | two stores and two toolchains. It would remove the trust in the page's host, and is the thing to build if that trust is too much |

@@ -32,7 +32,7 @@ The desk serves the page's code, and no phone shows what a passkey is signing. S
 
 Two tabs that are unlocked at once spoil each other's nonce, and one must tap again.
 
-My first version refused sign-ins past five a second. Anyone on the internet could then have kept out an admin whose browser had lost its storage, during a theft. They now take turns, at about 0.3 ms each.
+My first version refused sign-ins past five a second. Anyone on the internet could then have kept out an admin whose browser had lost its storage, during a theft. They now take turns, and checking one takes under 0.4 ms.
 
 ## Pairing
 

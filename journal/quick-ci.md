@@ -90,6 +90,13 @@ At a load like that, on fewer cores, two tests that need much processor time eac
 Repeating the tests under load also found three bugs: [a report that was not announced](bugs/light-device-announces-no-report.md), [a slow order on TCP](bugs/order-waits-behind-bbrs-losses.md) and [a wrong DNS error](bugs/unknown-name-fails-after-a-late-carrier.md).
 In three whole runs, only seven waits ever used over half their patience. Each waits for one of the product's timers. The closest is a dark site's, at 100 to 104 s of 120.
 
+## The pages' tests
+
+`e2e/desks` took 360 to 480 s. Each of over 40 tests linked the browser's signer and compressed it with `gzip -9`, which takes 5 s of processor time. It is now built once, and a short test on two busy cores fell from 16 s to 7.
+
+The rest of the spread is probably the scripted week, which takes two minutes and sometimes gets its turn last. Naming files does not fix that: the last of 74 empty parallel tests started anywhere from second to 73rd.
+Starting it at once, outside the limit of three, worked. It was taken out again, since it adds a test to the busiest minutes.
+
 ## The result
 
 The first whole run took 27 minutes on 32 cores: 7.6 for the steps that only compute, 2 for `unit` and `race`, 6 for `e2e`, 9.6 for the scenarios and stories, and 2 for those with 1,000 daemons. The estimate had been 20 to 23.
