@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/lab/labtest"
 	"qmesh/internal/proof/lab/record"
@@ -66,7 +67,7 @@ const AdminPatience = 40 * time.Second
 // TwinOf rebuilds a lab's organisation, keys and all, as it was at genesis.
 func TwinOf(t *testing.T, l *labtest.Lab, seed uint64, lease time.Duration) *chaintest.Org {
 	t.Helper()
-	spec := chaintest.Spec{Seed: seed, Admins: 9, Lease: lease}
+	spec := chaintest.Spec{Seed: seed, Admins: 9, Lease: lease, Extra: []roster.Change{{AddHubs: l.ListedHubs()}}}
 	for _, name := range l.Select("all") {
 		site, role, _ := strings.Cut(name, "-")
 		spec.Devices = append(spec.Devices, chaintest.Device{Name: name, Networks: []string{site}, Voucher: role == "gateway"})

@@ -190,7 +190,7 @@ func (s shared) rejoin(ctx context.Context, m mark, past []record.Event) ([]scen
 		n.reboot()
 	}
 	s.note(record.Event{At: lastAlive.Add(-s.hold()), Kind: record.Faulted, Fault: &lost})
-	if err := errors.Join(s.makeHistory(s.listedHubs(), false), each(s.nodes, (*node).mount), s.startFlows()); err != nil {
+	if err := errors.Join(s.makeHistory(s.ListedHubs(), false), each(s.nodes, (*node).mount), s.startFlows()); err != nil {
 		return nil, err
 	}
 	steps := s.Plan.Steps

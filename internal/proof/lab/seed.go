@@ -43,7 +43,7 @@ func (l *Lab) template(d *scenario.Device) string {
 // seed writes the state of an organisation that has been running for a while.
 func (l *Lab) seed(ctx context.Context) error {
 	l.options.Progress("making a history of %d entries, and the state of %d devices", l.Plan.History.Entries, len(l.nodes))
-	if err := l.makeHistory(l.listedHubs(), true); err != nil {
+	if err := l.makeHistory(l.ListedHubs(), true); err != nil {
 		return err
 	}
 	for _, admin := range l.Plan.AdminNames {
@@ -115,8 +115,8 @@ func (l *Lab) makeHistory(hubs []roster.Hub, writeTemplates bool) error {
 	return nil
 }
 
-// listedHubs returns the hubs that the first entry lists, as `qmesh hub add --all` would.
-func (l *Lab) listedHubs() (listed []roster.Hub) {
+// ListedHubs returns the hubs that the first entry lists, as `qmesh hub add --all` would.
+func (l *Lab) ListedHubs() (listed []roster.Hub) {
 	const usualWeight, firstFormat = 20, 6
 	if l.Plan.UnlistedHubs || cmp.Or(l.options.Format, roster.LatestFormat) < firstFormat {
 		return nil

@@ -34,7 +34,7 @@ func NewStage(plan *scenario.Plan, hosts []wan.Host, dir string) (_ *Stage, err 
 	if l.network, err = l.networkOf(hosts); err != nil {
 		return nil, err
 	}
-	if err = l.makeHistory(l.listedHubs(), true); err == nil {
+	if err = l.makeHistory(l.ListedHubs(), true); err == nil {
 		err = each(l.nodes, func(n *node) error { return errors.Join(os.MkdirAll(n.home(), 0o700), l.install(n)) })
 	}
 	if err != nil {

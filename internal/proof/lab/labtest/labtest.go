@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/proof/lab"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -212,3 +213,6 @@ func (l *Lab) StateDir(device string) string {
 	l.t.Helper()
 	return must(l, l.lab.StateDir, device)
 }
+
+// ListedHubs returns the hubs that the log's first entry lists.
+func (l *Lab) ListedHubs() []roster.Hub { return l.lab.ListedHubs() }
