@@ -29,14 +29,14 @@ var untyped = reflect.TypeFor[struct{}]()
 // item reads one value of type t, and returns its argument: a number or a length.
 func (m *meter) item(t reflect.Type) uint64 {
 	for ; t.Kind() == reflect.Pointer; t = t.Elem() {
-		m.bytes += uint64(t.Elem().Size())
+		m.bytes += meteredSize(t.Elem())
 	}
 	major, n := m.head()
 	switch kind := t.Kind(); {
 	case major == majorBytes || major == majorText:
 		m.take(n)
 	case major == majorArray && (kind == reflect.Slice || kind == reflect.Array):
-		m.bytes += n * uint64(t.Elem().Size())
+		m.bytes += n * meteredSize(t.Elem())
 		for range n {
 			m.item(t.Elem())
 		}
@@ -50,6 +50,29 @@ func (m *meter) item(t reflect.Type) uint64 {
 		}
 	}
 	return n
+}
+
+var meteredSizes sync.Map // by reflect.Type
+
+// meteredSize leaves out the fields that are tagged meter:"-". The meter decides which entries are valid, so a field
+// that a released type gains must have that tag, or what an earlier release stored would become unreadable.
+func meteredSize(t reflect.Type) uint64 {
+	size := uint64(t.Size())
+	if t.Kind() != reflect.Struct {
+		return size
+	}
+	if cached, ok := meteredSizes.Load(t); ok {
+		return cached.(uint64)
+	}
+	for field := range t.Fields() {
+		if own := uint64(field.Type.Size()); field.Tag.Get("meter") == "-" {
+			size -= max(own, uint64(t.Align()))
+		} else {
+			size -= own - meteredSize(field.Type)
+		}
+	}
+	meteredSizes.Store(t, size)
+	return size
 }
 
 var fieldTypes sync.Map // a struct's reflect.Type to its fields', by key or else by place

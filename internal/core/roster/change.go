@@ -95,8 +95,8 @@ type Change struct {
 	// Releases logs what a quorum has rejected, since the rejections of DropAdmins retire with them. It needs format 5.
 	Releases []Release `cbor:"141,keyasint,omitempty" json:",omitempty"`
 	// DropHubs takes devices off the list of hubs, and AddHubs lists some in place of any listing that they have. They need format 6.
-	DropHubs []wire.Key `cbor:"160,keyasint,omitempty" json:",omitempty"`
-	AddHubs  []Hub      `cbor:"161,keyasint,omitempty" json:",omitempty"`
+	DropHubs []wire.Key `cbor:"160,keyasint,omitempty" json:",omitempty" meter:"-"`
+	AddHubs  []Hub      `cbor:"161,keyasint,omitempty" json:",omitempty" meter:"-"`
 }
 
 // IsCancellation reports whether the change cancels another, and does nothing else.

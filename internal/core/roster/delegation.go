@@ -33,7 +33,7 @@ type Delegation struct {
 	Spent []byte    `cbor:"8,keyasint,omitempty"`
 
 	// RemoveOnly lets it ask for nothing but removals. It needs format 6.
-	RemoveOnly bool `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	RemoveOnly bool `cbor:"9,keyasint,omitempty" json:",omitempty" meter:"-"`
 }
 
 // Uses is a run of a delegation's uses, which are numbered from 0.

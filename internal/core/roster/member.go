@@ -58,9 +58,9 @@ type Member struct {
 	Owner string `cbor:"12,keyasint,omitempty" json:",omitempty"`
 	// Dials holds the gateway keys that a phone's settings may name: that of the gateway behind which it was put, and then
 	// those of that one's heirs. Apply sets it, from PhoneFormat on. It is empty if they are unknown.
-	Dials []wire.TunnelKey `cbor:"13,keyasint,omitempty" json:",omitempty"`
+	Dials []wire.TunnelKey `cbor:"13,keyasint,omitempty" json:",omitempty" meter:"-"`
 	// Era dates a gateway's calls to its phones after those of every machine that has had its keys. Apply sets it, from PhoneFormat on.
-	Era uint64 `cbor:"14,keyasint,omitempty" json:",omitempty"`
+	Era uint64 `cbor:"14,keyasint,omitempty" json:",omitempty" meter:"-"`
 }
 
 // Phone reports whether m runs only WireGuard, and so has no daemon.

@@ -40,8 +40,8 @@ type Rule struct {
 	Except []string `cbor:"7,keyasint,omitempty" json:",omitempty"`
 
 	// Among narrows From's AnyNetwork to some networks, sorted: those that Pattern stood for when the rule was written. These need format 6.
-	Pattern string   `cbor:"8,keyasint,omitempty" json:",omitempty"`
-	Among   []string `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	Pattern string   `cbor:"8,keyasint,omitempty" json:",omitempty" meter:"-"`
+	Among   []string `cbor:"9,keyasint,omitempty" json:",omitempty" meter:"-"`
 }
 
 // A Selector matches the members that satisfy every field that is set.
