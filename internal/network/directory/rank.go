@@ -9,8 +9,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// A hub that the log does not list counts as usualUplink if it gives no rate, and never as more than WidestUplink, or one claim would draw every caller.
-const usualUplink, WidestUplink Kbits = 20_000, 200_000
+// A hub that the log does not list counts as UsualUplink if it gives no rate, and never as more than WidestUplink, or one claim would draw every caller.
+const UsualUplink, WidestUplink Kbits = 20_000, 200_000
 
 // A Ranking orders hubs. Those that the log lists come first, by the log's weights. The rest follow, by the rates in their
 // own records. So what a device learns of other hubs never changes its first choices, and an unlisted hub stands by.
@@ -45,5 +45,5 @@ func (r Ranking) split(hubs []wire.Key) (listed []roster.Hub, rest []wire.Key) {
 }
 
 func (r Ranking) uplink(hub wire.Key) Kbits {
-	return min(cmp.Or(r.Uplinks[hub], usualUplink), WidestUplink)
+	return min(cmp.Or(r.Uplinks[hub], UsualUplink), WidestUplink)
 }

@@ -39,7 +39,7 @@ type link struct {
 	dropped bool
 	inflow  inflow
 	// mayWrite is overlay.Node.MayWrite.
-	mayWrite func(to wire.Key) bool
+	mayWrite func(to wire.Key, bytes int) bool
 
 	mu      sync.Mutex
 	backlog []byte
@@ -79,7 +79,7 @@ func (l *link) write() {
 
 func (l *link) writePaced(data []byte) error {
 	for part := range slices.Chunk(data, pacedBytes) {
-		for !l.mayWrite(l.peer) {
+		for !l.mayWrite(l.peer, len(part)) {
 			select {
 			case <-l.conn.Context().Done():
 				return net.ErrClosed

@@ -13,6 +13,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
 	"qmesh/internal/network/overlay/hubs"
@@ -31,6 +32,7 @@ type Uplink struct {
 
 	congestion congestion
 	gauge      gauge
+	window     window
 	// linksFreeAt is when the budget will have paid for what the links have sent. The last was let write at wroteAt.
 	linksFreeAt, wroteAt time.Duration
 	// orderAt is when the newest order came, and chasedAt when a caller last showed that it lacks one.
@@ -124,10 +126,16 @@ func (u *Uplink) poll() {
 // limits reports whether what goes to a peer counts against a budget.
 func (u *Uplink) limits(to wire.Key) bool { return u.Level() > 0 && !u.ev.Near(to) }
 
-// MayWrite reports whether more may be written on the link to a peer now.
-func (u *Uplink) MayWrite(now time.Duration, to wire.Key) bool {
-	if !u.limits(to) {
+// Received follows a packet on the link from a peer.
+func (u *Uplink) Received(from wire.Key) { u.window.release(from) }
+
+// MayWrite reports whether some bytes may be written on the link to a peer now.
+func (u *Uplink) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
+	switch {
+	case !u.hubs.HasSelf(), u.ev.Near(to):
 		return true
+	case !u.limits(to):
+		return u.window.take(now, to, bytes, windowFor(cmp.Or(u.ev.Around.Uplinks[u.ev.View.Self], directory.UsualUplink)))
 	}
 	chasing := now-u.chasedAt < EaseAfter && now-u.orderAt < timing.Recent
 	if chasing && u.Level() >= max(u.worstLevel(), datagram.Tight) {

@@ -99,7 +99,7 @@ func (d *stack) arm(l *link) {
 func (d *stack) flush(l *link, lostBefore time.Duration) {
 	for i := range min(window, len(l.unacked)) {
 		switch u := &l.unacked[i]; {
-		case u.sent == 0 && !d.overlay.MayWrite(d.now(), l.peer):
+		case u.sent == 0 && !d.overlay.MayWrite(d.now(), l.peer, len(u.data)):
 			if i == 0 {
 				d.schedule(l, timing.Settle)
 			}
