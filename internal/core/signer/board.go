@@ -34,6 +34,8 @@ type board struct {
 	cargoes     map[*chain.Node][]carriedChange
 	obstacles   func() []*held
 	disowned    func() map[wire.Hash]bool
+
+	passedAdditions func() map[wire.Key]*held
 }
 
 // A held change is one that an entry on the board holds.
@@ -60,6 +62,7 @@ func (b *board) count(nodes ...*chain.Node) {
 	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
 	b.open, b.lacks, b.obstacles = map[*chain.Node]bool{}, map[*chain.Node]lack{}, sync.OnceValue(b.findObstacles)
 	b.cargoes, b.viableLines = map[*chain.Node][]carriedChange{}, map[*chain.Node]bool{}
+	b.passedAdditions = sync.OnceValue(b.findPassedAdditions)
 	b.disowned = sync.OnceValue(func() map[wire.Hash]bool {
 		return lists.Set(lists.Filter(slices.Collect(maps.Keys(b.held)), b.Disowned))
 	})

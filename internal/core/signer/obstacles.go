@@ -71,6 +71,9 @@ func (b *board) approvers(c *named) []wire.Key {
 // explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.
 func (b *board) explainDecided(item *Item, best *chain.Node) {
 	a, obstacles := b.Head.Roster.Authority(), b.inTheWayOf(best)
+	if h := b.held[item.id]; h != nil && best == nil {
+		obstacles = append(lists.Map(b.awaitedBy(h.named), func(addition *held) []*held { return []*held{addition} }), obstacles...)
+	}
 	standing := "This change is approved"
 	if item.Seating {
 		standing = "This finishes a change of admins that a quorum has approved"

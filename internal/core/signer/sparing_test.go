@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -119,5 +120,25 @@ func TestAgentsCloseAFormerQuorumUnlessAnAdminObjects(t *testing.T) {
 		if w.agents(1, 2, 3); (signer.FormerPower(w.mesh) != "") != objects {
 			t.Errorf("an admin objects: %v, and %q\n%s", objects, signer.FormerPower(w.mesh), w)
 		}
+	}
+}
+
+// Agents have passed both, so the addition is no longer in the way of the edit.
+func TestAnApprovedEditWaitsForAnAdditionThatAgentsHavePassed(t *testing.T) {
+	w := newAgentWorld(t, 5)
+	addition := w.add("locum")
+	added := w.propose(1, w.mesh, addition)
+	edited := w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: addition.Add[0].Key, Tag: []string{"restricted"}}}})
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("quick")), 3, 4)
+	w.agents(1, 2, 3, 4, 5)
+	w.expect("quick", "-locum")
+	w.approve(w.mesh, edited, 2, 3)
+	if w.agents(1, 2, 3, 4, 5); !strings.Contains(w.item(edited).Holdup, added) {
+		t.Errorf("it does not name the addition: %q", w.item(edited).Holdup)
+	}
+	w.approve(w.mesh, added, 2, 3)
+	w.agents(1, 2, 3, 4, 5)
+	if m, _ := w.mesh.Roster().ByName("locum"); !slices.Contains(m.Tags, "restricted") {
+		t.Fatalf("the edit had no effect: %+v\n%s", m, w)
 	}
 }

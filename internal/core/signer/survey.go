@@ -291,7 +291,7 @@ func (b *board) moot(h *held) bool {
 		inTheWay := safety.Above(n.Header.Slot, b.Head.Header.Slot) && !h.removal && !n.Header.Reseat && !b.Void(&n.Header)
 		return n.Roster != nil || owed || inTheWay
 	}
-	if rotates(h.Change) || slices.ContainsFunc(h.holders, binds) {
+	if rotates(h.Change) || slices.ContainsFunc(h.holders, binds) || len(b.awaitedBy(h.named)) > 0 {
 		return false
 	}
 	c := *b.Head.Roster.Meant(h.Change)

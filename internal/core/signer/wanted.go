@@ -98,9 +98,10 @@ func (b *board) removalOf(keys []wire.Key) *named {
 	return name(&c, c.ID())
 }
 
-// due is wanted, less what is shelved or withheld.
+// due is wanted, less what is shelved or withheld, or awaits a device.
 func (s *Session) due(after *chain.Node) []*named {
-	return s.allowed(lists.Filter(s.wanted(after), func(c *named) bool { return !s.withholds(c) && (!s.standing(c) || !s.shelved(c)) }))
+	ready := func(c *named) bool { return !s.withholds(c) && (!s.standing(c) || !s.shelved(c)) }
+	return s.withTheirDevices(s.allowed(lists.Filter(s.wanted(after), ready)))
 }
 
 // allowed returns those of some changes that this admin may sign.

@@ -16,10 +16,11 @@ func (a *app) agentCommand() *cobra.Command {
 	var g agent
 	cmd := a.withYes(&cobra.Command{
 		Use:   "agent --key FILE",
-		Short: "Vote, without being asked, for what you or a quorum have approved",
-		Long: `Hold an unlocked key, and vote for each change that you or a quorum have approved,
-so that it gets its place in the log after a race. You still approve changes
-yourself, with the same key file, while it runs.
+		Short: "Vote, without being asked, for what a quorum has approved",
+		Long: `Hold an unlocked key, and vote for each change that a quorum has approved, so that
+it gets its place in the log. You still approve changes yourself, with the same key
+file, while it runs. After a change of admins it also seats the new ones, and closes
+the former quorum once every site has heard. Run it on a machine that is not a voucher.
 
 With --delegates it also approves what a delegate asks for, within the limits
 that a quorum has logged. See "qmesh delegate".

@@ -117,7 +117,7 @@ func (s *sitting) tellAnswered(d *deposition, behind bool) {
 	switch {
 	case behind:
 		s.notef("WARNING: this key has seen a newer log than this device, so its word counts only once these restored vouchers have that log: %s.", vouchers)
-	case d.sharesADisk:
+	case d.Recovered && d.sharesADisk:
 		s.notef("WARNING: this key cannot vouch for the log, since its agent runs on a machine that was restored. It has told these restored vouchers so: %s.", vouchers)
 	case d.Recovered:
 		s.notef("WARNING: this key cannot vouch for the log, since its vote record was recovered or copied. It has told these restored vouchers so: %s.", vouchers)

@@ -7,8 +7,8 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// closingRest is the longest that an agent lets pass between two roll calls for a closing.
-const closingRest = 5 * time.Minute
+// closingRest is the most rounds that an agent lets pass between two roll calls for a closing.
+const closingRest = 60
 
 // A rollCalls paces an agent's roll calls, which fail for as long as some device is off. It starts afresh for each set of admins.
 type rollCalls struct {
@@ -31,13 +31,10 @@ func (g *agent) closing(ctx context.Context) []signer.Item {
 	if !g.closingMayBeDue() || g.refresh(ctx) != nil {
 		return nil
 	}
-	item, due := g.view.Closing()
-	if !due {
-		return nil
-	}
-	g.calls.rest = min(max(2*g.calls.rest, g.every), closingRest)
+	g.calls.rest = min(max(2*g.calls.rest, g.every), closingRest*g.every)
 	g.calls.next = time.Now().Add(g.calls.rest)
-	if !g.everySiteIsLevel(ctx, true) || !g.vouchersAnswer(ctx) {
+	item, due := g.view.Closing()
+	if !due || !g.everySiteIsLevel(ctx, true) || !g.vouchersAnswer(ctx) {
 		return nil
 	}
 	return []signer.Item{item}

@@ -68,6 +68,9 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 	}
 	g.pace.Note(result)
 	now := time.Now().Format(time.RFC3339)
+	if d.proposal && !g.view.Published(d.approve[0]) { // the round was discarded, and a later one tries again
+		return troubles
+	}
 	for _, item := range d.approve {
 		g.printf("%s approved %s, since every site knows today's admins: %s", now, item.ID, item.Summary)
 	}
