@@ -57,6 +57,7 @@ type Node struct {
 	record     *self.Record
 	spares     *search.Spares
 	search     *search.Searcher
+	relays     *search.Relays
 	upgrader   *improve.Upgrader
 	watch      *improve.Watch
 	surveyor   *survey.Surveyor
@@ -102,6 +103,7 @@ func New(cfg Config, now time.Duration) *Node {
 		Timeouts: n.timeouts, Crowd: n.crowd, Ranking: n.ranking, Sender: n.sender, Held: held, Lookups: lookups, Prober: n.prober, Spares: n.spares,
 		Explorer: search.NewExplorer(ev, table, m, n.ranking, n.prober, n.spares, n.address.Whereabouts),
 	})
+	n.relays = search.NewRelays(n.search)
 	n.upgrader = improve.NewUpgrader(ev, table, m, n.timeouts, n.ranking, n.dialer, n.prober, n.search, n.address)
 	n.watch = improve.NewWatch(n.upgrader, lookups)
 	n.surveyor = survey.New(ev, table, m, survey.Needs{
@@ -222,9 +224,11 @@ func (n *Node) Tick(now time.Duration) {
 		n.mtu.Tend(p)
 		n.watch.Tend(p)
 		n.surveyor.Tend(p)
+		n.relays.Tend(p)
 		n.search.Tend(p)
 	}, func(p *peers.Peer) bool {
-		return n.mtu.Busy(p) || n.watch.Busy(p) || n.surveyor.Busy(p) || n.search.Busy(p)
+		measuring := n.mtu.Busy(p) || n.watch.Busy(p) || n.surveyor.Busy(p)
+		return measuring || n.relays.Busy(p) || n.search.Busy(p)
 	})
 	if !ev.Loopback && ev.Due(ev.Site.Deadline()) {
 		ev.Broadcast(ev.Site.Announce(ev.Now))

@@ -32,10 +32,18 @@ func (n *Node) SendPacket(now time.Duration, to wire.Key, pkt packet.Packet) {
 		if n.search.Send(p, pkt); !n.search.Busy(p) {
 			n.mindPath(p, &pkt)
 		}
+		n.mindRelay(p, &pkt)
 	case pkt.Type == packet.Link && p.Path.Direct():
 		n.sender.Write(p, p.Path.Hop, pkt)
 	default:
 		n.courier.Send(p, pkt)
+	}
+}
+
+// mindRelay follows a tunnel's packet. A hub that says that it is congested is late and not dead, so it is spared the checks.
+func (n *Node) mindRelay(p *peers.Peer, pkt *packet.Packet) {
+	if relayedFlow := p.Path.Relayed() && !pkt.Keepalive() && n.peers.Flows(p); relayedFlow && !n.budgets.Limit(n.peers.FirstHop(p)) {
+		n.relays.Sent(p)
 	}
 }
 

@@ -151,9 +151,14 @@ func (r *Prober) OpenPath(key wire.Key, since time.Duration) {
 	case hub == nil, !r.ev.Dir.Open(key), hub.Confirmed >= since, r.ev.Now-hub.ChallengedAt <= r.timeouts.Of(hub):
 		return
 	}
-	if hub.ChallengedAt = r.ev.Now; hub.AskedAt <= hub.Heard {
-		hub.AskedAt = r.ev.Now
-	}
-	r.PingPath(hub)
+	r.Ask(hub)
 	r.PingAddresses(hub, true)
+}
+
+// Ask pings a relay's path. If no answer comes, other relays are preferred.
+func (r *Prober) Ask(relay *peers.Peer) {
+	if relay.ChallengedAt = r.ev.Now; relay.AskedAt <= relay.Heard {
+		relay.AskedAt = r.ev.Now
+	}
+	r.PingPath(relay)
 }

@@ -73,6 +73,8 @@ type cause uint8
 const (
 	// missedAck tells as much as a first round would.
 	missedAck cause = iota + 1
+	// silentRelay shows that the path is at fault, and not the peer.
+	silentRelay
 )
 
 // New returns a Searcher with none under way.
@@ -157,7 +159,9 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 
 // isGentle reports whether a peer is more likely late than out of reach. It has said that it is crowded, and nothing tells against its path.
 func (r *Searcher) isGentle(p *peers.Peer) bool {
-	return r.needs.Crowd.Besets(p) && !p.Path.None() && !r.needs.Ranking.Shuns(p)
+	s := r.search(p)
+	blamed := s != nil && s.cause == silentRelay || r.needs.Ranking.Shuns(p)
+	return r.needs.Crowd.Besets(p) && !p.Path.None() && !blamed
 }
 
 func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 	"qmesh/internal/proof/sim/simnet"
 )
 
@@ -151,4 +152,70 @@ func TestAServerThatIsNearlyFullReturnsToCalm(t *testing.T) {
 			t.Errorf("from 15 s after %s: %v", name, later)
 		}
 	})
+}
+
+// Both ends are behind NATs that no punch gets through. The server's many peers keep it from asking after each of them often.
+func TestFlowsLeaveADeadRelayTogether(t *testing.T) {
+	for _, toServer := range []bool{true, false} {
+		for _, oneWay := range []bool{true, false} {
+			t.Run(fmt.Sprintf("to the server %v, one way %v", toServer, oneWay), func(t *testing.T) {
+				t.Parallel()
+				const bySatellite = 10
+				f := newFleet(*fleetSeed, Options{OneWay: oneWay}, *fleetSize/4, simnet.Uplink{Delay: 4 * ms, NAT: simnet.Hard}, func(i int) simnet.Uplink {
+					if i < bySatellite {
+						return simnet.Uplink{Delay: satellite.Delay, NAT: simnet.Hard}
+					}
+					return simnet.Uplink{Delay: 30 * ms, NAT: simnet.Hard}
+				})
+				f.boot(false)
+				got := map[*Seat]*flow{}
+				f.stream(toServer, got)
+				f.pass(time.Minute)
+				relay := f.seatOf(f.server.device.(*stack).routes.Route(f.clients[0].Key).Relay)
+				for _, each := range got {
+					each.longest = 0
+				}
+				relay.Host.Stop()
+				f.pass(15 * time.Second)
+				var worst [2]time.Duration
+				for i, s := range f.clients {
+					far := &worst[min(i/bySatellite, 1)]
+					*far = max(*far, got[s].longest-carryEvery, f.net.Now()-got[s].answered-carryEvery)
+				}
+				if t.Logf("silent for %v, or %v by satellite", worst[1].Round(10*ms), worst[0].Round(10*ms)); worst[1] > 1500*ms || worst[0] > 2500*ms {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+// stream starts a flow between the server and each client, and notes by client when its reports or its responses arrive.
+func (f *fleet) stream(toServer bool, got map[*Seat]*flow) {
+	for _, s := range f.seats {
+		s.device.(*stack).meddle = func(d *stack, e *route.Effects) {
+			for _, p := range e.Delivered {
+				if p.Type != packet.Tunnel || p.Keepalive() || p.Body[1] == request {
+					continue
+				}
+				each := got[d.Seat]
+				if d.Seat == f.server {
+					each = got[f.seatOf(p.From)]
+				}
+				each.longest, each.answered = max(each.longest, d.now()-each.answered), d.now()
+			}
+		}
+	}
+	for _, s := range f.clients {
+		from, to := f.server, s
+		if got[s] = new(flow); toServer {
+			from, to = to, from
+		}
+		var carry func()
+		carry = func() {
+			from.device.Carry(to)
+			f.net.After(carryEvery, carry)
+		}
+		f.net.After(between(f.random, 0, 5*time.Second), carry)
+	}
 }
