@@ -152,7 +152,7 @@ func (n *Node) Flush() Effects {
 func (n *Node) snapshot(p *peers.Peer) Snapshot {
 	s := Snapshot{
 		Key: p.Key, Limit: p.Limit, Relayed: p.Path.Relayed(), Hops: slices.Clone(p.Proven()), Gone: n.peers.Find(p.Key) != p,
-		Turn: n.crowd.Turn(p), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
+		Turn: max(n.crowd.Turn(p), n.crowd.FarTurn(p)), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
 	}
 	if !n.search.Searching(p) {
 		s.Hop, s.Relays = p.Path.Hop, slices.Clone(p.Path.Through())

@@ -88,12 +88,23 @@ func (n *Node) arrive(pkt packet.Packet, from peers.Path, sender *peers.Peer) {
 		n.receiveBeacon(pkt.Body, from)
 	case pkt.Type == packet.Sealed, sender == nil, !n.strangers.Admit(sender):
 	case pkt.Type == packet.Who:
-		if n.strangers.AllowSource(from) {
-			n.prober.Ping(sender, from, probe.Probe{Opening: true})
-		}
+		n.answerWho(sender, from)
 	default:
 		n.hear(sender, &pkt)
 		n.deliver(sender, pkt)
+	}
+}
+
+// answerWho probes a peer that has asked for that. A crowded one goes on asking while the first probe waits in its queue.
+func (n *Node) answerWho(p *peers.Peer, from peers.Path) {
+	if turn := n.crowd.FarTurn(p); turn > 0 {
+		if n.ev.Within(turn/2, p.ChallengedAt) {
+			return
+		}
+		p.ChallengedAt = n.ev.Now
+	}
+	if n.strangers.AllowSource(from) {
+		n.prober.Ping(p, from, probe.Probe{Opening: true})
 	}
 }
 

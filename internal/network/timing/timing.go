@@ -98,6 +98,8 @@ const (
 	Lately = 2 * time.Minute
 	// Ack is how often a flow that gets no replies is acknowledged.
 	Ack = 750 * time.Millisecond
+	// FarTurn is the longest that a crowded server has a peer beyond its LAN wait to repeat a question.
+	FarTurn = 2 * time.Second
 	// TunnelReply is how long WireGuard may take to answer data.
 	TunnelReply = 10 * time.Second
 	// Who is how often one unknown source is asked who it is, and Early how long its packets wait for the answer.

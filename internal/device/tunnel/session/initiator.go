@@ -181,8 +181,8 @@ func (p *Peer) finish(keys *wg.Session, life uint64, now time.Duration) {
 
 // consumeCheck starts a handshake if a daemon is sending on a session that we lack, or invites us to.
 func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
-	room := t.unanswered.Load() < t.invitable()
-	if !room && t.peers.find(m.Key) == nil {
+	room, invites := t.unanswered.Load() < t.invitable(), n.Session == 0
+	if !room && invites && t.peers.find(m.Key) == nil {
 		return
 	}
 	p := t.Peer(m)
@@ -199,8 +199,12 @@ func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
 		if p.initiating != nil {
 			p.initiating.solicited = true
 		}
-		if answered := p.awaited(now) && p.unproven.Load().with == n.Life; room && !answered {
+		switch answered := p.awaited(now) && p.unproven.Load().with == n.Life; {
+		case answered:
+		case room:
 			p.initiate(now, maxInvited)
+		case !invites && p.initiating == nil: // as after a restart among thousands
+			p.invite(now)
 		}
 	})
 }

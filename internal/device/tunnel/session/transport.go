@@ -149,5 +149,5 @@ func (p *Peer) owesAck(now time.Duration) bool {
 	if due == 0 {
 		p.ackAt.set(now + timing.Ack/2)
 	}
-	return due != 0 && now >= due && !p.phone && p.table.cfg.Mux.Turn(p.key) == 0
+	return due != 0 && now >= due && !p.phone && p.table.cfg.Mux.Turn(p.key) <= timing.FarTurn
 }

@@ -17,6 +17,8 @@ const (
 	leastFarCrowd = 128
 	// A crowd asks one question in crowdGap between them, and each gives it crowdPatience for each member to answer.
 	crowdGap, crowdPatience = 100 * time.Millisecond, 10 * time.Millisecond
+	// One beyond the LAN repeats a question once in farGap between them, but none waits longer than timing.FarTurn.
+	farGap = 200 * time.Microsecond
 	// A crowd is told again after retellCrowd, and forgets after twice that.
 	retellCrowd = 5 * time.Minute
 	mostTold    = 1 << 15
@@ -28,7 +30,7 @@ const (
 // or a server to which a whole site sends cannot, and its late answers draw more questions. So it tells its
 // neighbours how many they are, and they share one pace. See journal/crowds.md.
 //
-// A path beyond the LAN fails too often for that pace. A server tells such peers too, but they only search for it gently.
+// A path beyond the LAN fails too often for that pace. A server tells such peers too, but they only search for it gently, and repeat themselves less.
 type Crowd struct {
 	ev    *event.Context
 	peers *peers.Table
@@ -96,6 +98,14 @@ func (c *Crowd) Besets(p *peers.Peer) bool {
 	return c.ev.Within(2*retellCrowd, c.crowds.Read(p.Slot).saidAt) && !c.ev.Site.Near(p.Key)
 }
 
+// FarTurn is the least time before a question to such a peer is repeated, or 0.
+func (c *Crowd) FarTurn(p *peers.Peer) time.Duration {
+	if !c.Besets(p) {
+		return 0
+	}
+	return min(time.Duration(c.crowds.Read(p.Slot).size)*farGap, timing.FarTurn)
+}
+
 // Questioned follows a peer's question about a tunnel, and returns the size of crowd to tell it of, or 0.
 func (c *Crowd) Questioned(p *peers.Peer) uint16 {
 	state, now := c.crowds.Edit(p.Slot), c.ev.Now
@@ -113,9 +123,8 @@ func (c *Crowd) Questioned(p *peers.Peer) uint16 {
 // Take notes the size of a peer's crowd.
 func (c *Crowd) Take(p *peers.Peer, size uint16) {
 	state := c.crowds.Edit(p.Slot)
-	if state.size, state.saidAt = int(size), c.ev.Now; c.ev.Site.Near(p.Key) {
-		c.peers.Touch(p)
-	}
+	state.size, state.saidAt = int(size), c.ev.Now
+	c.peers.Touch(p)
 }
 
 // At returns the size of the crowd at either end of the tunnel to a peer. A path beyond the LAN fails too often to be left unchecked.

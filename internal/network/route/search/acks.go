@@ -60,6 +60,6 @@ func (r *Searcher) missesAck(p *peers.Peer, t *tunnel) bool {
 	if t.acks.drawnAt == 0 && r.ev.Now >= t.acks.drawAt {
 		t.acks.drawnAt = r.ev.Now
 	}
-	t.acks.overdue = t.acks.drawnAt != 0 && r.ev.Now-t.acks.drawnAt > r.needs.Timeouts.Patience(p)
+	t.acks.overdue = t.acks.drawnAt != 0 && r.ev.Now-t.acks.drawnAt > r.needs.Timeouts.Patience(p)+r.needs.Crowd.FarTurn(p)/4
 	return t.acks.overdue
 }

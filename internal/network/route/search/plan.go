@@ -9,19 +9,16 @@ import (
 // freeRounds cost nothing. Those after them share a budget, and by lostRounds the peer counts as lost.
 const freeRounds, lostRounds = 3, 6
 
-// slowestGentle is the longest that a gentle search waits for a peer that is not yet lost.
-const slowestGentle = 2 * time.Second
-
 // A situation is all that one round of a search depends on.
 type situation struct {
 	// rounds counts those so far, which have taken age.
 	rounds int
 	age    time.Duration
-	// The peer may take timeout to answer, or patience before a flow tries other ways. turn is its crowd's, or 0.
-	timeout, patience, turn time.Duration
+	// The peer may take timeout to answer, or patience before a flow tries other ways. turn and farTurn are its crowd's, or 0.
+	timeout, patience, turn, farTurn time.Duration
 	// likely is set if it has a path that works, and has lately been heard.
 	flows, near, likely, hasPath, located bool
-	// suspect is set if that path has failed a check already, and calling if the peer has just sent a message straight here.
+	// suspect is set if that path has failed a check already, and calling if anyone can reach this device, and the peer just has.
 	suspect, calling bool
 	// gentle is set if the peer may only be late. Every way then leads to the same queue.
 	gentle bool
@@ -61,14 +58,19 @@ func planRound(s situation) plan {
 		p.wait, p.budgeted = max(p.wait, s.turn), true
 	}
 	p.forgetsNeighbour = p.losesPeer && s.turn == 0 // a whole site that forgot its gateway would all call for it
-	if s.gentle {
-		p.wait = max(p.wait, min(s.timeout<<min(s.rounds, freeRounds), max(s.timeout, slowestGentle)))
+	called := s.calling && !s.hasPath && s.rounds < freeRounds
+	if s.gentle || called {
+		p.wait = max(p.wait, min(s.timeout<<min(s.rounds, freeRounds), max(s.timeout, timing.FarTurn)))
+	}
+	if s.gentle && !first {
+		p.wait = max(p.wait, s.farTurn/2)
 	}
 	switch slow := s.timeout >= time.Second; {
 	case first && s.likely && !s.suspect, first && s.gentle && !slow:
 	case s.gentle && s.rounds < freeRounds:
 		p.reach, p.lookUp = oneRelay, !s.located || s.rounds > 1
-	case first && s.calling && !s.hasPath:
+	case called && first: // its message has drawn a challenge already
+	case called:
 		p.reach = itsWayBack
 	case first && s.near:
 		p.reach = itsLANAddress

@@ -153,7 +153,8 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 		timeout: r.needs.Timeouts.Of(p), patience: r.needs.Timeouts.Patience(p), turn: r.needs.Crowd.Turn(p),
 		flows: r.peers.Flows(p), near: r.ev.Site.Near(p.Key), likely: p.Works() && r.ev.Within(timing.Idle, p.Heard),
 		hasPath: !p.Path.None(), located: r.ev.Dir.Located(p.Key),
-		suspect: s.cause != 0, gentle: r.isGentle(p), calling: p.CameStraight(r.ev.Now) && r.ev.Within(timing.MinTimeout, p.BackAt),
+		suspect: s.cause != 0, gentle: r.isGentle(p), farTurn: r.needs.Crowd.FarTurn(p),
+		calling: r.ev.Open && p.CameStraight(r.ev.Now) && r.ev.Within(timing.Early, p.BackAt),
 	}
 }
 
