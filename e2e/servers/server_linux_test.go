@@ -84,10 +84,10 @@ func (s *server) stop() {
 
 func (s *server) processorTime() time.Duration {
 	const tick = 10 * time.Millisecond
-	var user, system time.Duration
+	var user, system int64
 	fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.Process.Pid)))))
 	must(fmt.Sscan(fields[13]+" "+fields[14], &user, &system))
-	return (user + system) * tick
+	return time.Duration(user+system) * tick
 }
 
 // arrivals holds each client's longest silence since a reset.

@@ -219,3 +219,15 @@ func (f *fleet) stream(toServer bool, got map[*Seat]*flow) {
 		f.net.After(between(f.random, 0, 5*time.Second), carry)
 	}
 }
+
+func TestFlowsWithNoRepliesOutliveEveryKindOfFault(t *testing.T) {
+	t.Parallel()
+	s := Batch(0, 30, 4, Options{Design: Shipped, Size: Tiny, OneWay: true}, func(r Result) {
+		if r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[NoCrash] != "" {
+			t.Error(r)
+		}
+	})
+	if s.Flows.Count == 0 || s.Flows.Late > 0 {
+		t.Errorf("the flows' silences were %+v", s.Flows)
+	}
+}
