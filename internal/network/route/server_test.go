@@ -100,3 +100,16 @@ func TestACrowdedServerDoesNotMultiplyRelayedProbes(t *testing.T) {
 		t.Errorf("%d probes drew %d", 3*swept, got)
 	}
 }
+
+func TestAClientAmongTenThousandRepeatsItselfOnceASecondAtMost(t *testing.T) {
+	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, _ *bool) {
+		at := route.Hop{Addr: laptop.routeTo(server).Addr}
+		laptop.take(at, packet.Packet{Type: packet.Message, From: server.key, To: laptop.key, Channel: packet.Probes, Body: probe.Message{Crowd: 10_000}.Encode()})
+		server.deaf = func(route.Hop, packet.Packet) bool { return true }
+		laptop.sent = nil
+		w.every(timing.Who, func() { laptop.take(at, packet.Packet{Type: packet.Who}) })
+		if w.wait(3500 * time.Millisecond); laptop.count(packet.Probes) != 4 {
+			t.Errorf("it answered %d times who it is", laptop.count(packet.Probes))
+		}
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/session"
 	. "qmesh/internal/device/tunnel/tunneltest"
 	"qmesh/internal/device/tunnel/wg"
 )
@@ -50,4 +52,19 @@ func TestSessionsThatBeganTogetherAreRenewedApart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerWithNoRoomForAHandshakeInvitesAClientWhoseSessionItLost(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		server, clients := serverOf(t, session.MaxInvited+1)
+		last, lost := clients[session.MaxInvited], envelope.Check{Session: 1}.Encode()
+		server.World.SetLoss(func(from, to *Node, _ []byte) bool { return from != last && to != last })
+		for _, client := range clients {
+			server.TakeEnvelope(client.Member.Key, lost)
+			time.Sleep(time.Millisecond)
+		}
+		if time.Sleep(5 * server.World.Delay); server.Stats().Handshakes != 1 {
+			t.Error("the last has no session")
+		}
+	})
 }

@@ -12,6 +12,7 @@ const (
 	GiveUpAfter    = giveUpAfter
 	SweepEvery     = sweepEvery
 	MaxUnanswered  = maxUnanswered
+	MaxInvited     = maxInvited
 	QueuedControl  = queuedControl
 	MaxStagedBytes = maxStagedBytes
 	AssuredStaged  = assuredStaged
