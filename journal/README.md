@@ -72,6 +72,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [removals-first](removals-first.md) | How does an order get past checks, floods and a full uplink? |
 | [spare-ways](spare-ways.md) | How does a relayed flow outlive its hub, without waiting for a timeout? |
 | [crowds](crowds.md) | How does a whole site ask after one gateway or server without burying it? |
+| [busy-servers](busy-servers.md) | How do thousands of clients tell a late server from a broken path, and leave a dead relay together? |
 | [late-packets](late-packets.md) | How does an overloaded daemon deliver nothing late, and a paused one lose nothing? |
 | [floods](floods.md) | How do checks and other members' packets get past a flood? |
 | [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
