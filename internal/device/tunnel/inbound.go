@@ -137,10 +137,8 @@ func (d *delivery) deliver() {
 				d.t.admit(p.session, bufs, now)
 			}
 		}
-		if p.mender != nil {
-			p.mender.deliver(p, d.opened[start:p.end], admit)
-		} else {
-			admit(p.session.Accept(d.opened[start:p.end], p.from, now))
+		if opened := d.opened[start:p.end]; p.mender == nil || !p.mender.deliver(p, opened, admit) {
+			admit(p.session.Accept(opened, p.from, now))
 		}
 		start = p.end
 	}

@@ -70,8 +70,9 @@ func (t *Tunnel) takeOffer(p *session.Peer, r envelope.EchoRequest, now time.Dur
 		}
 		m = t.addMender(p, now)
 	}
+	probe := repair.Probe{Sent: r.Echo.Sent, Trip: time.Duration(r.RepairTrip) * time.Millisecond, Keeps: r.Keeps, Path: r.Life + uint64(r.Echo.Route)}
 	select {
-	case m.probes <- arrivedProbe{repair.Probe{Sent: r.Echo.Sent, Trip: time.Duration(r.RepairTrip) * time.Millisecond, Path: r.Life + uint64(r.Echo.Route)}, now}:
+	case m.probes <- arrivedProbe{probe, now}:
 	default:
 	}
 }
@@ -88,7 +89,8 @@ func (t *Tunnel) addMender(p *session.Peer, now time.Duration) *mender {
 }
 
 // deliver takes the opened messages of a part, and gives admit the packets that need not wait.
-func (m *mender) deliver(p part, opened [][]byte, admit func(bufs [][]byte)) {
+// It reports false if it has left them alone, so that a fast path's flows are not written one at a time.
+func (m *mender) deliver(p part, opened [][]byte, admit func(bufs [][]byte)) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(m.probes) > 0 {
@@ -97,8 +99,7 @@ func (m *mender) deliver(p part, opened [][]byte, admit func(bufs [][]byte)) {
 	}
 	s, now := p.session, m.t.sessions.Uptime()
 	if m.session = s; m.receiver.Idle(now) || m.abandons(now) {
-		admit(s.Accept(opened, p.from, now))
-		return
+		return false
 	}
 	carried := shaper.Size(opened)
 	for _, message := range p.sealed {
@@ -114,6 +115,7 @@ func (m *mender) deliver(p part, opened [][]byte, admit func(bufs [][]byte)) {
 	}
 	m.expiry = now + rememberPathFor
 	m.step(now)
+	return true
 }
 
 // openRebuilt treats a message as if it had just arrived. Anyone can forge parity, and then it does not open.

@@ -42,8 +42,8 @@ type stretch struct {
 	session    *session.Session
 	tos        packet.TOS
 	start, end int
-	// kept is set if its messages may have to be sent again.
-	kept bool
+	// offered is set if the peer is offered repairs, and kept if these messages are kept for that.
+	offered, kept bool
 }
 
 func (t *Tunnel) newDeparture() *departure {
@@ -152,7 +152,8 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 			s = p.Current(now)
 			if waits = s == nil || mayWait && t.shapes(p); !waits {
 				s.Sending(now)
-				d.stretches = append(d.stretches, stretch{clearanceOf(packet), p, s, tos, len(d.passed), 0, t.keeps(p, packet, now)})
+				offered := t.offers(p, packet, now)
+				d.stretches = append(d.stretches, stretch{clearanceOf(packet), p, s, tos, len(d.passed), 0, offered, offered && p.Repair.Keeps()})
 			}
 		}
 		switch {
@@ -201,8 +202,8 @@ func (d *departure) sealInTurn() {
 func (d *departure) seal() {
 	d.t.counts.tx.add(d.passed)
 	for _, s := range d.stretches {
-		if s.kept {
-			s.peer.Repair.Keeping(d.t.sessions.Uptime(), s.end-s.start, shaper.Size(d.passed[s.start:s.end]))
+		if s.offered {
+			s.peer.Repair.Sending(d.t.sessions.Uptime(), s.end-s.start, shaper.Size(d.passed[s.start:s.end]))
 		}
 		d.t.meter(s.peer, d.passed[s.start:s.end])
 		s.session.Seal(d.passed[s.start:s.end], d.t.cfg.MTU)

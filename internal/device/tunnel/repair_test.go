@@ -153,6 +153,41 @@ func TestLostSegmentsArriveInOrder(t *testing.T) {
 	})
 }
 
+func TestRepairsGoOnThroughARekey(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		u := newUpload(t, tunnel.Config{})
+		for began := time.Now(); time.Since(began) < wg.RekeyAfterTime+5*time.Second; time.Sleep(time.Second) {
+			u.send(10)
+			u.losing.Store(1)
+			u.send(30)
+		}
+		if got := u.settled(); len(got) != int(u.sent) || !slices.IsSorted(got) || u.a.Stats().Handshakes != 2 {
+			t.Errorf("%d of %d segments came, after %d handshakes", len(got), u.sent, u.a.Stats().Handshakes)
+		}
+	})
+}
+
+// gVisor's stack cannot run in simulated time.
+func TestUserspaceStacksAreRepairedBothWays(t *testing.T) {
+	w := NewWorld(t, "gateway", "archive", "laptop")
+	w.Delay = 50 * time.Millisecond
+	archive, laptop, full := w.UpUserspace("archive", tunnel.Config{}), w.UpUserspace("laptop", tunnel.Config{}), map[*Node]int{}
+	archive.Far.Store(true)
+	laptop.Far.Store(true)
+	w.SetLoss(func(from, _ *Node, body []byte) bool {
+		full[from] += len(body) / tunnel.DefaultMTU
+		return len(body) > tunnel.DefaultMTU && full[from]%60 == 0
+	})
+	go EchoStreams(Must(archive.Listen(104)))
+	conn := Must(laptop.Dial(t.Context(), "tcp", "archive:104"))
+	defer conn.Close()
+	for sent := 0; min(archive.Stats().Repairs.Repaired, laptop.Stats().Repairs.Repaired) < 3; sent++ {
+		if err := Exchange(conn, 200_000); err != nil || sent == 50 {
+			t.Fatalf("%v, after %+v and %+v", err, archive.Stats(), laptop.Stats())
+		}
+	}
+}
+
 func TestUplinkOffRepairsNothing(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		u := newUpload(t, tunnel.Config{Uplink: shaper.Uplink{Off: true}})

@@ -42,9 +42,9 @@ type request struct {
 	envelope.Missed
 }
 
-// keeps reports whether to keep the packets for p that begin with this one.
-func (t *Tunnel) keeps(p *session.Peer, ip []byte, now time.Duration) bool {
-	return p.Offers(envelope.Repairs) && p.Repair.Wanted(now, ip) && !t.cfg.Uplink.Off && !t.cfg.Mux.Way(p.Remote()).Local
+// offers reports whether to offer repairs of the packets for p that begin with this one.
+func (t *Tunnel) offers(p *session.Peer, ip []byte, now time.Duration) bool {
+	return p.Offers(envelope.Repairs) && p.Repair.Covers(now, ip) && !t.cfg.Uplink.Off && !t.cfg.Mux.Way(p.Remote()).Local
 }
 
 // sendKept sends a stretch's messages, and keeps those whose packets it is given.
@@ -92,8 +92,11 @@ func (t *Tunnel) serveRepeats() {
 		case <-t.ctx.Done():
 			return
 		case r := <-t.repeating.requests:
-			t.repeat(r)
-			t.requestParity(r)
+			if r.peer != nil {
+				r.peer.Repair.Requested()
+				t.repeat(r)
+				t.requestParity(r)
+			}
 		case <-sweep:
 			sweep = nil
 		}

@@ -72,7 +72,9 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 	if before, due := p.Shaped.Sending(now, len(bufs), shaper.Size(bufs), tcp); due {
 		if way := t.cfg.Mux.Way(p.Remote()); !way.Local {
 			probe := envelope.EchoRequest{Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
-			probe.RepairTrip = uint16(p.Repair.Trip(now).Milliseconds())
+			if trip := p.Repair.Trip(now); trip > 0 {
+				probe.RepairTrip, probe.Keeps = uint16(trip.Milliseconds()), p.Repair.Keeps()
+			}
 			t.cfg.Mux.Send(p.Remote().Key, packet.Echoes, probe.Encode())
 		}
 	}
@@ -86,8 +88,8 @@ func (t *Tunnel) answerEcho(from wire.Key, m envelope.EchoRequest) {
 	}
 	t.takeOffer(p, m, now)
 	if received, ok := p.Shaped.Answer(); ok {
-		m.Echo.Arrived, m.Echo.ArrivedBytes, m.RepairTrip = now, received, 0
-		t.cfg.Mux.Send(from, packet.Echoes, envelope.EchoReply(m).Encode())
+		m.Echo.Arrived, m.Echo.ArrivedBytes = now, received
+		t.cfg.Mux.Send(from, packet.Echoes, envelope.EchoReply{Life: m.Life, Echo: m.Echo}.Encode())
 	}
 }
 

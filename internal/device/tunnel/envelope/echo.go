@@ -6,8 +6,10 @@ import "time"
 type EchoRequest struct {
 	Life uint64 `cbor:"10,keyasint,omitempty"`
 	Echo Echo   `cbor:"14,keyasint,omitzero"`
-	// RepairTrip offers to send lost messages again, and is the round trip in milliseconds. It goes only to a peer that has Repairs.
+	// RepairTrip offers repairs, and is the round trip in milliseconds. Keeps says that the sender can repeat what it is sending now.
+	// They go only to a peer that has Repairs.
 	RepairTrip uint16 `cbor:"15,keyasint,omitempty"`
+	Keeps      bool   `cbor:"16,keyasint,omitempty"`
 }
 
 // An EchoReply repeats its request, and adds when that arrived.

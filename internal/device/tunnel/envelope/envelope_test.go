@@ -49,7 +49,7 @@ var samples = []struct {
 		fields{2: 10, 4: 4, 6: 6, 7: nonce, 8: 1, 11: 11, 20: fields{1: true}, 21: fields{5: 5}},
 	},
 	{envelope.EchoRequest{Life: 10, Echo: echo}, fields{2: 11, 10: 10, 14: fields{1: 1, 2: 2}}},
-	{envelope.EchoRequest{Echo: echo, RepairTrip: 600}, fields{2: 11, 14: fields{1: 1, 2: 2}, 15: 600}},
+	{envelope.EchoRequest{Echo: echo, RepairTrip: 600, Keeps: true}, fields{2: 11, 14: fields{1: 1, 2: 2}, 15: 600, 16: true}},
 	{envelope.Missed{Session: 8, Counters: []uint64{15}, Parity: 16}, fields{2: 13, 8: 8, 15: []int{15}, 16: 16}},
 	{envelope.EchoReply{Life: 10, Echo: echo}, fields{2: 12, 10: 10, 14: fields{1: 1, 2: 2}}},
 }

@@ -17,7 +17,7 @@ func TestPeersCannotMakeADeviceHoldOrRebuildWithoutBound(t *testing.T) {
 	for turn := range 80_000 {
 		now, peer := time.Second+time.Duration(turn)*10*time.Microsecond, turn%len(receivers)
 		r, id := receivers[peer], &next[peer]
-		r.Probed(now, Probe{Sent: now, Trip: time.Hour})
+		r.Probed(now, Probe{Sent: now, Trip: time.Hour, Keeps: true})
 		if id.Counter++; random.IntN(30) == 0 {
 			id.Counter += []uint64{1, 1, 1, 200, 1 << 30}[random.IntN(5)]
 			id.Counter %= 1 << 39
@@ -83,21 +83,21 @@ func TestAPeerCannotHaveMuchSentAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyBulkTCPOnAFarAndSlowPathIsKept(t *testing.T) {
+func TestOnlyBulkTCPOnAFarAndSlowPathIsOfferedRepairs(t *testing.T) {
 	packet := func(port uint16, size int) []byte { return message(ID{}, port, 0, size)[16:] }
 	var o Offer
-	if o.Wanted(0, packet(0, 1200)) || o.Wanted(0, packet(1, 100)) || !o.Wanted(0, packet(1, 1200)) {
+	if o.Covers(0, packet(0, 1200)) || o.Covers(0, packet(1, 100)) || !o.Covers(0, packet(1, 1200)) {
 		t.Error("a video call, a terminal or an upload is mistaken")
 	}
-	if o.Measured(10 * ms); o.Wanted(0, packet(1, 1200)) {
-		t.Error("a near path is kept")
+	if o.Measured(10 * ms); o.Covers(0, packet(1, 1200)) {
+		t.Error("a near path is offered them")
 	}
 	o.Measured(600 * ms)
-	if o.Keeping(time.Second, mostPaced, mostPaced*1200); o.Trip(time.Second) != 600*ms || o.Trip(time.Second+offerLasts) != 0 {
+	if o.Sending(time.Second, mostPaced, mostPaced*1200); o.Trip(time.Second) != 600*ms || o.Trip(time.Second+offerLasts) != 0 {
 		t.Error("the offer does not follow the data")
 	}
-	if o.Keeping(time.Second, 1, 1200); o.Wanted(2*time.Second, packet(1, 1200)) || o.Trip(2*time.Second) != 0 {
-		t.Error("a fast path is kept")
+	if o.Sending(time.Second, 1, 1200); o.Covers(2*time.Second, packet(1, 1200)) || o.Trip(2*time.Second) != 0 {
+		t.Error("a fast path is offered them")
 	}
 }
 

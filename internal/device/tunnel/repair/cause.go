@@ -24,8 +24,9 @@ const (
 type Probe struct {
 	// Sent is when it left, by the sender's clock.
 	Sent time.Duration
-	// Trip is the sender's Offer.Trip.
-	Trip time.Duration
+	// Trip and Keeps are those of the sender's Offer.
+	Trip  time.Duration
+	Keeps bool
 	// Path changes when the sender's route does, or its clock.
 	Path uint64
 }

@@ -11,15 +11,20 @@ const (
 	bulkSize, offerLasts = 600, 3 * time.Second
 	// Loss is not holding back a tunnel that sends over mostPaced packets in paceWindow, which is 120 Mbit/s. It makes no offer for tooFastFor.
 	mostPaced, paceWindow, tooFastFor = 3000, 250 * time.Millisecond, 10 * time.Second
+	// Keeping costs processor time. So it lasts only for a tunnel's first keptAtFirst packets, where one loss would end TCP's slow start,
+	// and for keptOnRequest after each request.
+	keptAtFirst, keptOnRequest = 2000, 30_000
 	// unknownTrip stands for the round trip until an echo has shown it.
 	unknownTrip = time.Second
 )
 
-// An Offer is the sender's state for one peer: whether it keeps what it sends. The zero value is ready for use. It takes no lock.
+// An Offer is the sender's state for one peer: whether it offers repairs, and whether it keeps what it sends. The zero value is ready for use. It takes no lock.
 type Offer struct {
 	trip, until, notBefore atomic.Int64
 	// paced counts the packets since pacedSince.
 	paced, pacedSince atomic.Int64
+	// sent counts all the packets, which are kept up to keptUpTo.
+	sent, keptUpTo atomic.Int64
 }
 
 // Measured takes the path's least round trip.
@@ -32,13 +37,20 @@ func (o *Offer) suits(now time.Duration) bool {
 	return trip >= nearest && trip <= farthest && int64(now) >= o.notBefore.Load()
 }
 
-// Wanted reports whether to keep the packets that begin with this one, if they leave the LAN.
-func (o *Offer) Wanted(now time.Duration, ip []byte) bool {
+// Covers reports whether the offer is for the packets that begin with this one, if they leave the LAN.
+func (o *Offer) Covers(now time.Duration, ip []byte) bool {
 	return o.suits(now) && (int64(now) < o.until.Load() || len(ip) > bulkSize && Repeatable(ip))
 }
 
-// Keeping notes packets that are to be kept, and their bytes.
-func (o *Offer) Keeping(now time.Duration, packets, bytes int) {
+// Keeps reports whether to keep such packets.
+func (o *Offer) Keeps() bool { return o.sent.Load() < max(o.keptUpTo.Load(), keptAtFirst) }
+
+// Requested notes that the peer has met a loss that it would repair.
+func (o *Offer) Requested() { o.keptUpTo.Store(o.sent.Load() + keptOnRequest) }
+
+// Sending notes packets that the offer covers, and their bytes.
+func (o *Offer) Sending(now time.Duration, packets, bytes int) {
+	o.sent.Add(int64(packets))
 	if bytes > packets*bulkSize {
 		o.until.Store(int64(now + offerLasts))
 	}

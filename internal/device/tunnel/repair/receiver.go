@@ -26,8 +26,9 @@ type Receiver struct {
 	gaps   gaps
 	hold   hold
 	recent recent
-	// judged is set if a loss has been judged since the last Step. parity is what the peer was last asked for.
-	judged bool
+	// judged is set if a loss has been judged since the last Step, and unkept if the peer could have repaired one had it kept its messages.
+	judged, unkept bool
+	// parity is what the peer was last asked for.
 	parity int
 	// gapAt is when the last gap was seen, or 0 if that is over followFor ago.
 	gapAt time.Duration
@@ -138,8 +139,8 @@ func (r *Receiver) Step(now time.Duration) (s Step) {
 		s.Ask = r.ask(now)
 		if r.judged || len(s.Ask) > 0 {
 			s.Parity = r.trend.parity(now)
-			s.Request = len(s.Ask) > 0 || s.Parity > 0 || r.parity > 0
-			r.judged, r.parity = false, s.Parity
+			s.Request = len(s.Ask) > 0 || r.unkept || max(s.Parity, r.parity) > 0
+			r.judged, r.unkept, r.parity = false, false, s.Parity
 		}
 		gapsDue := r.gaps.expire(now)
 		if r.hold.overflows() {
@@ -177,10 +178,14 @@ func (r *Receiver) repairs(now time.Duration, x *gap) bool {
 	}
 	trip := r.queue.last.Trip
 	r.tally.Lost, r.judged = r.tally.Lost+uint64(x.missing), true
-	if r.queue.stands() {
+	switch {
+	case r.queue.stands():
 		r.trend.congested(now, trip)
-	} else if r.trend.excuses(now, x.missing, trip) {
+	case !r.trend.excuses(now, x.missing, trip):
+	case r.queue.last.Keeps:
 		x.plan(now, trip+r.queue.length, r.trend.share())
+	default:
+		r.unkept = true
 	}
 	return x.tries > 0
 }

@@ -29,6 +29,7 @@ type line struct {
 	loses  func(message []byte) bool
 	due    map[time.Duration][]func()
 
+	offer     Offer
 	store     Store[int, []byte]
 	protector Protector[int]
 	next      ID
@@ -87,17 +88,19 @@ func (l *line) carry(messages ...[]byte) {
 
 func (l *line) send(port uint16, size int) {
 	if l.next.Counter%8 == 0 {
-		probe := Probe{Sent: l.now, Trip: l.trip}
+		probe := Probe{Sent: l.now, Trip: l.trip, Keeps: l.offer.Keeps()}
 		l.after(l.trip/2+l.queued, nil, func() { l.receiver.Probed(l.now, probe) })
 	}
 	m := message(l.next, port, l.seq[port], size)
 	l.sent[l.next], l.seq[port] = m, l.seq[port]+uint32(size)
-	if port != 0 {
-		l.store.Keep(l.now, 0, l.next, len(m), m)
-	}
 	l.next.Counter++
-	l.carry(m)
-	l.sendParity(l.protector.Add(l.now, m, 0))
+	if l.carry(m); l.offer.Keeps() {
+		if port != 0 {
+			l.store.Keep(l.now, 0, IDOf(m), len(m), m)
+		}
+		l.sendParity(l.protector.Add(l.now, m, 0))
+	}
+	l.offer.Sending(l.now, 1, len(m))
 }
 
 func (l *line) sendParity(blocks []Block[int]) {
@@ -154,6 +157,7 @@ func (l *line) step() {
 	l.stepAt, l.tally = s.Next, Tally{l.tally.Sent + s.Tally.Sent, l.tally.Lost + s.Tally.Lost, l.tally.Repaired + s.Tally.Repaired}
 	if l.deliver(s.Released); s.Request {
 		l.after(l.trip/2, nil, func() {
+			l.offer.Requested()
 			repeats := l.store.Repeat(l.now, 0, s.Ask)
 			l.extra += len(repeats)
 			l.carry(repeats...)
@@ -238,6 +242,21 @@ func TestACleanLineCarriesNothingMoreAndHoldsNothing(t *testing.T) {
 	l.upload(3000)
 	if l.wait(time.Second); l.extra > 0 || l.longest[1] > 0 || l.receiver.WantsSealed() || l.arrived != 3000 {
 		t.Errorf("%d extra messages, and a wait of %v", l.extra, l.longest[1])
+	}
+	if l.offer.Keeps() {
+		t.Error("the sender still keeps its messages")
+	}
+}
+
+func TestTheFirstLossOnAPathThatWasCleanStartsRepairsAndIsNotWaitedFor(t *testing.T) {
+	l := newLine(t, 600*ms)
+	l.upload(4000)
+	l.loses = losesEvery(2000, 30)
+	if l.upload(2000); l.holes != 1 || l.longest[1] > 2*reorderWait {
+		t.Errorf("%d holes, and a wait of %v", l.holes, l.longest[1])
+	}
+	if l.upload(7000); l.holes != 1 || l.tally.Repaired != 90 {
+		t.Errorf("%d holes, and %+v", l.holes, l.tally)
 	}
 }
 

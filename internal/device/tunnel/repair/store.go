@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxStored is the bytes that a Store holds. Past that the oldest go first.
-	maxStored = 16 << 20
+	maxStored = 32 << 20
 	// keptFor covers the farthest path's round trip, a queue and the spacing of the tries.
 	keptFor = farthest + time.Second
 	// bookkeeping is about what a packet's record takes, in bytes.

@@ -48,7 +48,7 @@ type Peer struct {
 	declinedUntil moment // until when it is taken to have lapsed
 	// Shaped belongs to the tunnel's Shaper.
 	Shaped shaper.Tunnel[Staged]
-	// Repair says whether what is sent to it is kept, in case it is lost.
+	// Repair says whether it is offered repairs.
 	Repair repair.Offer
 	// falseMarks counts its packets that came marked as congested, though they had not asked for that.
 	falseMarks atomic.Uint32

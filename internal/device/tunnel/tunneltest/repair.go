@@ -46,9 +46,9 @@ func (n *Node) forceRepair(peer *Node) {
 		return
 	}
 	n.Far.Store(true)
-	p.Repair.Keeping(now, 1, 1000)
+	p.Repair.Sending(now, 1, 1000)
 	n.TakeEnvelope(key, envelope.Missed{Parity: repair.MaxParity}.Encode())
-	n.TakeEnvelope(key, envelope.EchoRequest{Echo: envelope.Echo{Sent: now}, RepairTrip: uint16(trip.Milliseconds())}.Encode())
+	n.TakeEnvelope(key, envelope.EchoRequest{Echo: envelope.Echo{Sent: now}, RepairTrip: uint16(trip.Milliseconds()), Keeps: true}.Encode())
 }
 
 // Writing is Last, for use inside Written.
