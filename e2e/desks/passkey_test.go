@@ -12,6 +12,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"qmesh/e2e/rig"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/console/browser"
 	"qmesh/internal/proof/lab"
 )
@@ -70,7 +73,28 @@ func openAgentsPageIn(t testing.TB, org string, every time.Duration) (*agentsDes
 	p := a.pairPasskey(a.newPhone())
 	p.readRequest()
 	d.enrol(p, "admin4") // a change now needs three
+	d.closeFormerQuorum(p)
 	return a, p
+}
+
+// closeFormerQuorum lands the change that an agent proposes after a change of admins, so that its card turns up in no test.
+func (d labDesks) closeFormerQuorum(p *phone) {
+	d.t.Helper()
+	d.Wait("the former quorum is closed", rig.AdminPatience, func() bool {
+		for _, admin := range rig.AdminRange(1, 3) {
+			d.TrySign(admin, atOffice, "approve", "--all")
+		}
+		snapshot, err := d.Service(atDesk).Export(d.t.Context(), api.Signing)
+		d.must(err)
+		bundle, err := chain.DecodeBundle(snapshot)
+		d.must(err)
+		l, err := chain.Load(bundle, nil)
+		d.must(err)
+		return signer.FormerPower(l) == ""
+	})
+	d.Settle()
+	p.open(p.url)
+	p.See("Nothing waits for you")
 }
 
 // resend posts a tap as a desk could, and returns the status and the answer. Proof is the last that the page sent.
@@ -218,6 +242,7 @@ func TestAnAdminMovesFromTheBrowsersKeyToAnAgents(t *testing.T) {
 		}
 		return !p.shows("Move to your agent's key") && p.shows("Nothing waits for you")
 	})
+	d.closeFormerQuorum(p)
 	tag := d.Sign("admin1", atOffice, "edit", "clinic3-1", "--tag", "imaging")
 	p.See("Change clinic3-1")
 	p.Click("Approve")
