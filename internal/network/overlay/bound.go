@@ -47,7 +47,7 @@ func Bound(c Case) time.Duration {
 		return timing.BusyCheck + peers.LateAfter*timeout + fetch
 	case !c.Split:
 		return timing.IdleCheck + timing.Round + peers.SilentAfter*timeout + fetch
-	case crowd.Large() && crowd.Roomy():
+	case crowd.Large() && (crowd.Roomy() || crowd.RoomyByUDP() && !c.OnlyTCP):
 		return max(notice+timing.CrowdPass, timing.Pass+timing.CrowdPass) + fetch
 	case crowd.Large():
 		return notice + time.Duration(c.Hubs)*crowd.Turn() + fetch

@@ -259,10 +259,10 @@ func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
 	}
 }
 
-func TestAStepOfAChainTakesThreeTripsHoweverManyTunnelsAreDead(t *testing.T) {
+func TestAStepOfAChainTakesOneTripHoweverManyTunnelsAreDead(t *testing.T) {
 	w, chain := busyChain(t, 40)
-	w.wantBarred(chain[0].sign(), 40*3*rtt/2, chain...)
-	w.wantBarred(chain[0].sign(), timing.Consult/2+40*3*rtt/2, chain...)
+	w.wantBarred(chain[0].sign(), 40*rtt/2, chain...)
+	w.wantBarred(chain[0].sign(), timing.Consult/2+40*rtt/2, chain...)
 }
 
 func TestALostServerTellsItsPartnersAsFastAsTheyAnswer(t *testing.T) {
@@ -288,10 +288,10 @@ func TestARunOfOrdersIsHastenedOnlyOnce(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it passes while the bug shows.
-func TestKnownIssueAnOrderIsLateAtTheEndOfAVeryLongChain(t *testing.T) {
+// Each step takes one trip, so no design could cross a longer chain in time.
+func TestAnOrderCrossesAsLongAChainAsLightAllows(t *testing.T) {
 	t.Parallel()
-	const length = 650
+	const length = int(Promise / (rtt / 2))
 	w := settled(t, 1, slices.Repeat([]int{1}, 1+length)...)
 	w.devices[0].off = true
 	chain := w.devices[1:]
@@ -300,8 +300,5 @@ func TestKnownIssueAnOrderIsLateAtTheEndOfAVeryLongChain(t *testing.T) {
 		d.keepTunnels(slices.Concat(chain[max(0, i-1):i], chain[i+1:min(i+2, length)])...)
 	}
 	w.pass(time.Minute)
-	order := chain[0].sign()
-	if w.wantBarred(order, Promise, chain[:length/2]...); chain[length-1].v.IsBarred(order) {
-		t.Error("the bug is gone")
-	}
+	w.wantBarred(chain[0].sign(), Promise, chain...)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 )
 
 // A loneWay leads from one laptop to one hub.
@@ -50,6 +51,37 @@ func TestOneLaptopsWayToOneHubIsFoundInTime(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAWayByUDPIsFoundInTimeAmongMorePairsThanCanKnock(t *testing.T) {
+	if !(loneWay{hubs: 30, devices: 70}).inTime(t) {
+		t.Error("the order came late")
+	}
+}
+
+// A NAT keeps an entry for two minutes, and a knock tries two ports.
+func TestASiteWithTooManyPairsToKnockKeepsToItsNAT(t *testing.T) {
+	t.Parallel()
+	const hubs, mostEntries = 40, 5200
+	w := settled(t, hubs, append(slices.Repeat([]int{1}, hubs), 100)...)
+	w.drops = crossing(hubs)
+	w.pass(time.Minute)
+	entries := map[[2]*device]int{}
+	w.count(2*time.Minute, func(from, to *device, s Send) bool {
+		if pair := [2]*device{from, to}; crossing(hubs)(from, to, s) && from.site == hubs {
+			if entries[pair] = max(entries[pair], 1); s.Way >= Wide {
+				entries[pair] = 3
+			}
+		}
+		return false
+	})
+	total := 0
+	for _, n := range entries {
+		total += n
+	}
+	if len(entries) < 99*hubs || total > mostEntries {
+		t.Errorf("%d pairs took %d entries", len(entries), total)
 	}
 }
 

@@ -117,7 +117,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Guests)
 	n.roll = orders.NewRoll(ev, &at.Site, n.held, n.poll)
 	n.liveness = liveness.New(ev, table, list, at, n.repairer, n.reports)
-	n.partners = partners.New(ev, table, list, &at.Site, partners.Needs{Standing: n.judge, Agreed: n.held.Agreed, Poll: n.poll, Bridge: n.chooser.Guests.Bridge})
+	n.partners = partners.New(ev, table, list, &at.Site, partners.Needs{Standing: n.judge, Agreed: n.held.Agreed, Poll: n.poll, Offer: n.held.OfferNewest, Bridge: n.chooser.Guests.Bridge})
 	n.servers = servers.New(ev, table, list, &at.Site, n.held, n.poll)
 	return n
 }

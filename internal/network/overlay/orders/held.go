@@ -105,6 +105,13 @@ func (h *Held) arrived(theirs datagram.Digest) {
 	}
 }
 
+// OfferNewest sends a member the newest order, if there is one.
+func (h *Held) OfferNewest(to wire.Key) {
+	if len(h.orders) > 0 && h.ev.View.Known(to) {
+		h.ev.Send(to, offer(h.orders[len(h.orders)-1].body), datagram.Routed)
+	}
+}
+
 // TakeHave asks a member for those of the orders that it names which this device lacks.
 func (h *Held) TakeHave(from wire.Key, names []datagram.Name) {
 	lacked := slices.DeleteFunc(slices.Clone(names), func(name datagram.Name) bool {

@@ -8,7 +8,8 @@ import (
 )
 
 // With the hubs down an order may have many tunnels to cross in a row, so no step may wait for a round. A device then checks
-// its partners at once, the most lately heard first. Each answer pays for two more checks, as in TCP's slow start, so the
+// its partners at once, the most lately heard first. The first few get the order with the check, so a step takes one trip.
+// Each answer pays for two more checks, as in TCP's slow start, so the
 // pace is the network's own and dead tunnels cost little. Overload also makes a device feel lost, so it floods once in a round at most.
 
 // A flood is one such pass over the partners.
@@ -60,6 +61,9 @@ func (r *Rounds) floodTo(checks int) {
 	for end := f.sent + checks; f.sent < end && len(f.rest) > 0; f.rest = f.rest[1:] {
 		key := f.rest[0]
 		if _, asked := f.asked[key]; !asked && !agreed[key] && !r.ev.Near(key) { // the LAN's links still stand
+			if len(f.asked) < LeastChecks {
+				r.needs.Offer(key)
+			}
 			f.asked[key], f.sent = true, f.sent+1
 			r.needs.Poll(key, datagram.Routed)
 		}

@@ -35,6 +35,8 @@ type Needs struct {
 	// Agreed returns the keys that have shown this device's digest.
 	Agreed func() map[wire.Key]bool
 	Poll   datagram.Poll
+	// Offer sends a partner the newest order.
+	Offer func(to wire.Key)
 	// Bridge links to a partner for a time.
 	Bridge func(p *peers.Peer, lasts time.Duration)
 }

@@ -50,9 +50,8 @@ type plan struct {
 	scattered bool
 
 	tcp tcp
-	// With knocks, a knock follows each look that is not answered. A dial takes its place once in looksPerDial, if that is set.
-	looksPerDial int
-	knocks       bool
+	// A knock follows one in looksPerKnock of the looks that are not answered, and a dial one in looksPerDial. At 0 none does.
+	looksPerKnock, looksPerDial int
 }
 
 // tcp says which looks go by TCP too.
@@ -74,7 +73,8 @@ const (
 //	assist  any other that is served, calm   those its LAN names  Pass or more          at a small site, or else by a knock
 //	rescue  enlisted, at a small site        those, or if lost    Pass                  yes
 //	        the same, at a larger one          all                Pass                  by a knock, and the site dials once in CrowdDial
-//	        the same, past its NAT's room                         the site makes one    likewise
+//	        the same, with no room for all knocks                 Pass                  likewise, but a device knocks once in a Turn
+//	        the same, with none for all looks                     the site makes one    a knock follows each
 //	                                                                try in CrowdLook
 func planSearch(s situation) (_ plan, ok bool) {
 	sought := s.seek(s.reasons() | doubted)
@@ -143,7 +143,9 @@ func (s situation) assist(sought int) plan {
 	p.spread = min(time.Duration(s.members)*timing.FirstLook, p.round/2)
 	if s.Large() {
 		// In a large mesh, the looks of the sites that are not lost are already all that a thin hub can bear.
-		p.tcp, p.knocks = noTCP, !s.largeMesh()
+		if p.tcp = noTCP; !s.largeMesh() {
+			p.looksPerKnock = 1
+		}
 	}
 	return p
 }
@@ -153,8 +155,8 @@ func (s situation) rescue(even plan) plan {
 		even.scattered = true
 		return even
 	}
-	p := plan{round: timing.FirstPass, gap: s.Turn(), scattered: true, looksPerDial: s.looksPerDial(), knocks: true}
-	if s.Roomy() {
+	p := plan{round: timing.FirstPass, gap: s.Turn(), scattered: true, looksPerDial: s.looksPerDial(), looksPerKnock: s.looksPerKnock()}
+	if s.RoomyByUDP() {
 		p.round, p.gap = timing.Pass, timing.CrowdPass/time.Duration(s.Hubs)
 	}
 	return p

@@ -106,8 +106,8 @@ func (s *Searcher) Look(v standing.Verdict) {
 		return
 	}
 	s.asker.Ask(next, s.way(next, plan.tcp))
-	if plan.knocks {
-		s.followByTCP(next, plan.looksPerDial)
+	if plan.looksPerKnock > 0 {
+		s.followByTCP(next, &plan)
 	}
 	s.lookedAt = s.ev.Now
 	s.ev.Wake(s.ev.Now)
@@ -167,12 +167,15 @@ func (s *Searcher) way(hub *peers.Peer, t tcp) datagram.Way {
 // followByTCP follows a look by UDP with a knock, unless the hub answers first. So a hub that returns is not buried in handshakes, however many
 // were looking for it. One that takes connections and answers none is knocked at too, since a middlebox may be taking all but this device's.
 // If the hub has long been silent, one look in so many is followed by a patient dial.
-func (s *Searcher) followByTCP(hub *peers.Peer, looksPerDial int) {
+func (s *Searcher) followByTCP(hub *peers.Peer, p *plan) {
 	t := s.targets.Edit(hub.Slot)
-	t.looks, t.dialAt, t.dialWay = t.looks+1, s.ev.Now+s.peers.Timeout(hub), datagram.Knock
-	hasTurn := looksPerDial > 0 && (t.looks+int(hub.Salt>>16))%looksPerDial == 0 // at a phase of its own, since a whole site is lost at once
-	if hasTurn && s.ev.Now-hub.OwedSince() >= timing.Idle {
-		t.dialWay = datagram.Wide
+	t.looks++
+	hasTurn := func(every int) bool { return every > 0 && (t.looks+int(hub.Salt>>16))%every == 0 } // at a phase of its own, since a whole site is lost at once
+	switch at := s.ev.Now + s.peers.Timeout(hub); {
+	case hasTurn(p.looksPerDial) && s.ev.Now-hub.OwedSince() >= timing.Idle:
+		t.dialAt, t.dialWay = at, datagram.Wide
+	case hasTurn(p.looksPerKnock):
+		t.dialAt, t.dialWay = at, datagram.Knock
 	}
 }
 
