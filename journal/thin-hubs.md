@@ -189,3 +189,27 @@ Each row is one run of `thin-hubs.yaml`, unchanged.
 Announcing was a wrong guess. Vouchers need an entry before they can seal it, and the round trips for it doubled the time to the seal.
 In the last run the slowest device had all three entries after 50 s. A later one on busy cores passed with 60 s, which is all that the scenario allows, so it is not in CI.
 Having each gateway follow only one congested hub halved the pushes and gained nothing: one device was still behind at 60 s. Leases under a flood were not run again.
+
+## A seed that passes by luck
+
+Three unrelated changes each failed seed 707443, so I played it with other draws of the network's losses and delays. Commit b0230408 passes 3 of 8. The test had been passing by luck.
+The misses are of two kinds. A site with no UDP waits past its bound for an order, or a site still carries too much 10 to 30 s after the heal.
+
+I counted what was offered to the hubs, which carry 32 kB a second each way. In the 2.6 s after an order, each was offered 78 kB/s to send, half of it entries. From then on its **downlink** was the fuller, at 30 to 50 kB/s for half a minute, and no one kind was over a quarter of that.
+The hubs named their lowest budget within 3 s, and stayed full all the same.
+
+Each row is ten draws, or eight. A difference of two is chance, which is most of the table.
+
+| tried | passed | outcome |
+|---|---|---|
+| turns, no echo, and no repeats to late hubs | 3 of 12 | kept |
+| and the hubs hold their links for 1.5 s after an order, and then pace them: the best that a queue could do | 1 | dropped |
+| the first row with listed hubs and one link | 1 | |
+| and callers' probes and lookups wait for the budget too | 2 | dropped, since tunnels need them |
+| a border makes one link, spare links are spread out, and a congested hub serves a dial whose UDP has been quiet for 1.5 s | 5 | kept, with weaker rules for borders |
+| quick retries of the hubs that were passed over, and a bound that is one timeout longer | 6, and then 3 of 8 | kept |
+| as shipped | 2 of 8 | |
+
+**Wrong guess:** that the first burst of entries starts the collapse, so that pacing it would prevent one. The callers' retries fill the downlink without it.
+
+So the rate is no better than before. A third of today's misses come before any fault: two sites with no UDP explore relays for their first flows, 20 s after the start.

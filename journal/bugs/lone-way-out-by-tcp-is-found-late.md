@@ -10,6 +10,7 @@
 - **No design meets both.** Only a packet from that laptop to that port reveals the way, and the router keeps an entry for each. Dials already reuse their source ports. A reset would clear the entry, but no system sends one for an unanswered dial, and Windows allows no raw TCP. Trying only port 443 still needs 552 entries. So the 30 s, which are the customer's, won over the limit, which was ours.
 - **Fix.** Each unanswered look is followed by a knock: a dial that ends before the kernel would repeat it. The borders tell their LAN which hubs take no connection, and the others knock only there, so a stalled hub draws none and nobody need wait 24 s. A site that is not lost does the same for hubs that are cut off, and tries several at the full pace.
 - **Cost of the fix.** That test's router holds 674 entries, where it held 392. Its limit now allows each pair three entries, which makes 780. By arithmetic, a lost site of 70 with 14 hubs holds 3,000 and sends 110 kbit/s, and a dead hub costs a site twice the bytes. Three tests of the rate of looks now allow one knock after each.
-- **A middlebox.** A reviewer (a model) showed that one which takes every dial, as a satellite modem may, passes for a stalled hub. A dial that is taken in under half the quickest round trip now counts as closed. `TestAMiddleboxThatTakesADialTooSoonIsNoHub` in `internal/network/transport` shows that. Behind such a modem, a site does knock at stalled hubs.
-- **Still open.** [Three slow cases](../../docs/design/links.md#the-bound).
-- **Tests.** `TestOneLaptopsWayToOneHubIsFoundInTime` and `TestNobodyKnocksAtAStalledHub` in `internal/network/overlay`. The simulator now fails a late order on these routes.
+- **A middlebox.** A reviewer (a model) showed that one which takes every dial, as a satellite modem may, passes for a stalled hub. A dial that is taken in under half the quickest round trip now counts as closed. That left [other middleboxes](silent-middlebox-hides-a-way-out.md), so a site now knocks at every silent hub.
+- **More pairs.** Past 1,600 pairs, looks by UDP took turns with the knocks, though they take a third of the entries. They now keep their pace up to 4,000 pairs.
+- **Still open.** [Two slow cases](../../docs/design/links.md#the-bound).
+- **Tests.** `TestOneLaptopsWayToOneHubIsFoundInTime` in `internal/network/overlay`. The simulator now fails a late order on these routes.

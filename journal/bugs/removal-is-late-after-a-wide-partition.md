@@ -6,5 +6,6 @@
   1. **At 4 s the site had a connection, and offered nothing on it.** A device sends an order again only when a check shows that the peer is behind. The hub had barred more keys than the site, so it seemed ahead.
   2. **Until 13 s that connection carried the hub's three orders down,** with TCP's repeats under loss, and no answer came behind them. The site's next check left at 15 s, at the pace of a search, and was never answered.
   3. **At 22 s a new connection brought an answer, and the site sent four orders,** since it could not tell which one the hub lacked. The hub's downlink was full too, and the hub had the order only at about 33 s.
-- **Still open.** A device could remember which orders no hub has been seen to hold, and send those first on every new way out. That would have offered the order at 4 s. It has not been tried, and the case has not been shown on daemons.
-- **Test.** `TestKnownIssueARemovalIsLateAfterAWidePartitionHealsOverThinUplinks` in `internal/proof/sim/reach`.
+- **Fix.** A device remembers which orders came from below, until a hub that is not lost is seen to hold them. It sends those on each new connection to a hub, and trades them even to one that has barred more keys. In that seed the order now leaves at 3.3 s. The overloaded hub had it at 18 s, in place of 33.
+- **Still open.** The seed still has a late removal, now on the way down. Another site that passes only TCP 443 got an order from the same two overloaded hubs after 30.7 s. Of three versions of the code, one had none late. [Their downlinks are full](../thin-hubs.md#a-seed-that-passes-by-luck), so handshakes and TCP's repeats are lost.
+- **Tests.** `TestAnOrderThatNoHubHoldsGoesFirstOnANewConnection` in `internal/network/overlay`, and `TestKnownIssueARemovalIsLateAfterAWidePartitionHealsOverThinUplinks` in `internal/proof/sim/reach` for the rest.
