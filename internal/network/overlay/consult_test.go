@@ -265,6 +265,23 @@ func TestAStepOfAChainTakesOneTripHoweverManyTunnelsAreDead(t *testing.T) {
 	w.wantBarred(chain[0].sign(), timing.Consult/2+40*rtt/2, chain...)
 }
 
+// Nobody is lost, so no links are made across the tunnels, and the first step waits for a round.
+func TestAStepOfAChainTakesOneTripWhileTheHubWithholds(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 1, slices.Repeat([]int{1}, 41)...)
+	w.devices[0].lying = true
+	chain := w.devices[1:]
+	for i, d := range chain {
+		d.keepTunnels(slices.Concat(chain[max(0, i-1):i], chain[i+1:min(i+2, len(chain))])...)
+	}
+	w.pass(time.Minute)
+	order := chain[0].sign()
+	w.wantBarred(order, Promise)
+	if took := chain[len(chain)-1].barredAt[order] - chain[1].barredAt[order]; took > time.Duration(len(chain))*rtt/2 {
+		t.Errorf("%d steps took %v", len(chain)-2, took)
+	}
+}
+
 func TestALostServerTellsItsPartnersAsFastAsTheyAnswer(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 1, slices.Concat([]int{1, 1}, slices.Repeat([]int{50}, 12))...)
