@@ -55,6 +55,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
 | [crossing-the-wide-area](crossing-the-wide-area.md) | What does one lost datagram cost, and what limits a cut-off at 9,800? |
+| [taking-turns](taking-turns.md) | Why did a hub send four copies for each caller, and a theft wait behind a large removal? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
 | [slow-gateways](slow-gateways.md) | Why did a gateway hear of a removal 21 s after its laptops? |
 | [tiers](tiers.md) | How does a gateway's work stay the same from 70 devices to 3,000? |
