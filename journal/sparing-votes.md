@@ -39,7 +39,9 @@ The rules let a key sign a closing only with its owner's approval, and those rul
 - Every agent drafts the same change, with no nonce or time. Agents that race therefore propose one entry.
 - A restored voucher takes a new saved entry for the admins' word that the mesh is to go on. So an agent approves no closing unless a quorum of vouchers answers.
 - The first version proposed nothing while any entry waited, or any change of admins was undecided. A rejected entry can wait for ever, and 20 of 400 debates never closed.
-- **The cost:** with fewer than k agents, the closing waits for people, and is in the way of later changes until they approve it. No agent can know how many others there are. Guessing that from the times of votes was considered, and not built.
+- **A wrong guess: that a closing which too few agents approve can just wait for people.** A model that tested it showed the cost: with one agent among five admins, the next change had its quorum and waited behind the closing.
+  No agent can know how many others there are, and the times of votes would only be a guess. So it finds out by trying, and takes its closing back after 240 rounds. Approving a change that includes the closing also approves the agent's.
+- **What is left:** a change that is proposed in those minutes, and does not include the closing, may need more votes.
 
 ## A rejecter's denial
 

@@ -22,10 +22,14 @@ func deskOf(admin int) string { return fmt.Sprint("clinic1-", admin) }
 
 // startAgents returns once a command with each admin's key would find its agent running.
 func (c coop) startAgents(admins ...int) (stops []func() lab.Result) {
+	return c.startAgentsEvery("200ms", admins...)
+}
+
+func (c coop) startAgentsEvery(round string, admins ...int) (stops []func() lab.Result) {
 	c.t.Helper()
 	for _, admin := range admins {
 		name := fmt.Sprint("admin", admin)
-		stops = append(stops, c.Background(name, deskOf(admin), "agent", "--every", "200ms"))
+		stops = append(stops, c.Background(name, deskOf(admin), "agent", "--every", round))
 		key, err := adminkey.Open(c.KeyFile(name), "", nil)
 		c.must(err)
 		c.Wait(name+"'s agent runs", rig.AdminPatience, key.Attended)
@@ -89,5 +93,18 @@ func TestWithAgentsReplacingAnAdminTakesOneApprovalEach(t *testing.T) {
 		stop()
 	}
 	c.nobodyBlamed()
+	c.Finish(check.OneChain)
+}
+
+func TestALoneAgentTakesItsClosingBack(t *testing.T) {
+	c := coop{labtest.Start(t, fiveAdmins), t}
+	c.replace([]int{1, 2, 3}, deskOf(1), 5, 6)
+	stop := c.startAgentsEvery("20ms", 1)[0]
+	closes := func(item signer.Item) bool { return strings.HasPrefix(item.Summary, "close the former") }
+	c.Wait("the closing is taken back", rig.AdminPatience, func() bool {
+		return slices.ContainsFunc(signer.Survey(c.load(deskOf(1))).Abandoned, closes)
+	})
+	stop()
+	c.change([]int{2, 3, 4}, deskOf(1), "edit", deskOf(5), "--tag", "next")
 	c.Finish(check.OneChain)
 }

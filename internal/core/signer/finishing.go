@@ -3,6 +3,7 @@ package signer
 import (
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
@@ -43,4 +44,34 @@ func (s *Session) draftClosing() (Item, bool) {
 	}
 	rejected := s.Record.Rejects(c.ID()) || len(s.Rejecters(&c, c.ID())) > 0
 	return newItem(s.Head.Roster, false, name(&c, c.ID())), !rejected && s.Head.Roster.CheckFormat(&c) == nil
+}
+
+// byAgents reports whether an item is an undecided closing that draftClosing made.
+func (i Item) byAgents() bool {
+	c := i.Change()
+	return c.Close && c.ID() == (&roster.Change{Base: c.Base, Close: true}).ID() && !i.Settled()
+}
+
+// OpenClosing returns the agents' closing, if this key has approved it and no quorum has. Too few admins may have agents.
+func (s *Session) OpenClosing() (Item, bool) {
+	own := lists.Filter(s.Survey().Waiting, func(item Item) bool { return item.byAgents() && item.Approved })
+	if len(own) == 0 {
+		return Item{}, false
+	}
+	return own[0], true
+}
+
+// closingsWithin returns the agents' closings that do no more than some items do. Approving
+// the items approves those too, or they would wait behind a closing that they hold themselves.
+func (s *Session) closingsWithin(items []Item) []Item {
+	closers := lists.Filter(items, func(item Item) bool { return item.Change().Close && !item.byAgents() })
+	if len(closers) == 0 {
+		return nil
+	}
+	return lists.Filter(s.Survey().Waiting, func(closing Item) bool {
+		covers := func(item Item) bool { return item.Change().Base >= closing.Change().Base }
+		named := slices.ContainsFunc(items, func(item Item) bool { return item.id == closing.id })
+		open := !named && !closing.Approved && !closing.Rejected
+		return closing.byAgents() && open && slices.ContainsFunc(closers, covers)
+	})
 }

@@ -202,7 +202,7 @@ func (s *Session) Waits(item Item) bool {
 func (s *Session) Approve(items ...Item) error {
 	var approvals []safety.Approval
 	var pardons []wire.Hash
-	for _, item := range items {
+	for _, item := range slices.Concat(s.closingsWithin(items), items) {
 		if item.pardon {
 			pardons = append(pardons, item.id)
 		}

@@ -142,3 +142,18 @@ func TestAnApprovedEditWaitsForAnAdditionThatAgentsHavePassed(t *testing.T) {
 		t.Fatalf("the edit had no effect: %+v\n%s", m, w)
 	}
 }
+
+func TestALoneAgentsClosingHoldsUpNoChangeThatClosesToo(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(5).Public()}}, 1, 2, 3)
+	w.sparing = 1
+	s := w.begin(1, w.mesh)
+	closing, _ := s.Closing()
+	w.must(s.Approve(closing))
+	w.must(w.finish(s, w.mesh, signer.Options{Unattended: true}))
+	w.expectSigned(closing.ID, 1)
+	next := w.add("next")
+	next.Close = true
+	w.approve(w.mesh, w.propose(2, w.mesh, next), 3, 4)
+	w.expect("next")
+}

@@ -29,8 +29,7 @@ func (g *agent) work(ctx context.Context) (d decision, due bool, err error) {
 			return d, false, err
 		}
 	}
-	d.approve = g.closing(ctx)
-	d.proposal = len(d.approve) > 0 // so that the record keeps no approval which the others cannot see
+	d = g.closing(ctx)
 	return d, status.Waiting+len(status.Barred)+len(record.Approved)+len(d.approve) > 0, nil
 }
 
@@ -47,6 +46,9 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 	d, due, err := g.work(ctx)
 	if !due {
 		return append(troubles, err)
+	}
+	if len(d.reject) > 0 {
+		return append(troubles, g.withdrawClosing(ctx, d))
 	}
 	if len(d.requests) > 0 && g.key.Paused() {
 		d.requests, troubles = nil, append(troubles, errPaused)

@@ -19,7 +19,9 @@ func (c *change) consider(e *record.Event, p *proposal) {
 		return
 	}
 	said := func(id string) bool { return strings.Contains(p.Stdout, fmt.Sprintf(" approved %.12s,", id)) }
-	if c.closing && p.word(0) == "agent" && slices.ContainsFunc(c.ids, said) {
+	byAgent := p.word(0) == "agent" && slices.ContainsFunc(c.ids, said)
+	withAChange := p.word(0) != "reject" && strings.Contains(p.Stderr, "close the former admins' authority")
+	if c.closing && (byAgent || withAChange && len(c.proposals) == 0) {
 		c.possible = append(c.possible, e)
 	}
 	approves := p.word(0) == "approve"
