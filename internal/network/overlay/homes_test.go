@@ -201,3 +201,30 @@ func TestLinksMoveBackToAHubOverMinutes(t *testing.T) {
 		t.Errorf("of %d callers, %d soon checked it and %d linked to it, and %d did in the end", callers, following, soon, linked())
 	}
 }
+
+func TestAFullHubStillTakesTheLinkThatGetsRoundALiar(t *testing.T) {
+	t.Parallel()
+	w := roaming(t, 5, 20, 0, func(d *device, _ *Surroundings) { d.callers.Most = 1 })
+	w.pass(time.Minute)
+	grow(w.devices[:5]...)
+	w.pass(timing.Chores + time.Second)
+	for _, d := range w.devices[5:] {
+		if links := len(linksOffSite(d)); links < 2 {
+			t.Fatalf("%s lacks an entry, and has %d links", d.name, links)
+		}
+	}
+}
+
+func TestALargeMeshTellsEachLoneDeviceOfADeadHubOnce(t *testing.T) {
+	t.Parallel()
+	const hubs, roamers = 12, 100
+	w := roaming(t, hubs, roamers, timing.LargeMesh, asTheyAre)
+	w.devices[0].off = true
+	asks := w.count(time.Minute, func(from, to *device, s Send) bool {
+		return from.place.Voucher && !to.place.Voucher && s.Message.Kind == Ask
+	})
+	told := lists.Filter(w.devices[hubs:], func(d *device) bool { return d.names.Named(d.peers.Get(w.devices[0].key)) })
+	if asks > roamers*3/2 || len(told) < roamers {
+		t.Errorf("the hubs made %d checks, and %d of %d devices know", asks, len(told), roamers)
+	}
+}

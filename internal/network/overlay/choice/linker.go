@@ -104,7 +104,7 @@ func (l *Linker) hasRoom(p *peers.Peer) bool {
 	case l.load.IsTight(p):
 		return false
 	case l.load.IsRecovering(p), l.load.IsFull(p):
-		return p.Role != peers.Source || !slices.ContainsFunc(l.place.Sources, (*peers.Peer).Linked)
+		return p.Role != peers.Source || p.Needed || !slices.ContainsFunc(l.place.Sources, (*peers.Peer).Linked)
 	}
 	return true
 }
@@ -114,6 +114,8 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 	switch {
 	case enlisted && !l.ev.Near(p.Key): // when an uplink returns, all that were looking find the hubs before they hear that the borders have
 		return timing.Rejoin
+	case p.Needed:
+		return 0
 	case l.onlyMovesBack(p): // after a fault all would at once, over uplinks that are still catching up
 		return timing.Steady + p.Share(timing.Linger)
 	case l.hubs.Has(p.Key) && l.mayLackHubs():

@@ -45,9 +45,11 @@ func (s *Spares) Length() uint32 { return uint32(s.ev.View.Position) + 1 }
 
 // wantsOne reports whether one link will do. An admin's signatures must get past a liar at once, and a lost device's may have no other way to meet.
 func (s *Spares) wantsOne(lost bool) bool {
-	at := s.place
-	alone := !at.Voucher && len(at.Members)+len(at.Gateways) == 0
-	return (alone || s.bordersWhileHubsAreSilent()) && s.mayGoByChecks(lost)
+	return (s.alone() || s.bordersWhileHubsAreSilent()) && s.mayGoByChecks(lost)
+}
+
+func (s *Spares) alone() bool {
+	return !s.place.Voucher && len(s.place.Members)+len(s.place.Gateways) == 0
 }
 
 // bordersWhileHubsAreSilent reports whether this is a border beside a gateway, which has several hubs only until its own returns.
@@ -62,6 +64,9 @@ func (s *Spares) mayGoByChecks(lost bool) bool {
 
 // unlink follows the choice of sources. A link that stands is kept. A new one goes to the first hub, and to the next as well if that one has had time to take it.
 func (s *Spares) unlink(lost bool) {
+	for _, hub := range s.place.Far {
+		hub.Needed = s.ev.Now < s.gaps.Read(hub.Slot).linkUntil || s.ev.View.Attended && s.alone()
+	}
 	if !s.wantsOne(lost) {
 		return
 	}
@@ -69,7 +74,7 @@ func (s *Spares) unlink(lost bool) {
 	kept := slices.IndexFunc(s.place.Far, (*peers.Peer).Linked)
 	for i, hub := range s.place.Far {
 		if enough || i < kept {
-			hub.Linkable = hub.Said.Older || s.ev.Now < s.gaps.Read(hub.Slot).linkUntil // release 66a9f5b0 gives no length
+			hub.Linkable = hub.Said.Older || hub.Needed // release 66a9f5b0 gives no length
 		}
 		enough = enough || i == kept || kept < 0 && s.ev.Now < hub.WantedAt+timing.Chores
 	}
@@ -130,7 +135,7 @@ func (s *Spares) link(hub *peers.Peer, open []*peers.Peer) {
 		s.gaps.Edit(other.Slot).since += timing.FirstPass
 	}
 	*s.gaps.Edit(hub.Slot) = gap{linkUntil: s.ev.Now + timing.Linger}
-	hub.Linkable = true
+	hub.Linkable, hub.Needed = true, true
 	s.review.Rechoose()
 }
 

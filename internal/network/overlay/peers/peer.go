@@ -36,6 +36,8 @@ type Want struct {
 	Role     Role
 	// Best is set if no other candidate would be preferred, and Linkable if a link to it is wanted.
 	Best, Linkable bool
+	// Needed is set if that link cannot wait, since the hub of the device's only other one may be lying.
+	Needed bool
 	// Bridge is set if it is wanted only as the other end of a tunnel.
 	Bridge bool
 }

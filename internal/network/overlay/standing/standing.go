@@ -76,8 +76,8 @@ type Judge struct {
 	// touchedAt is when the device was last sure to be in touch with the main part. Since an outage, it is in doubt until sureAt.
 	touchedAt, sureAt time.Duration
 	// The followers have yet to hear of a change in what its checks say if unannounced is set.
-	unannounced bool
-	announcedAt time.Duration
+	unannounced, announcedLost bool
+	announcedAt                time.Duration
 }
 
 // NewJudge returns that of a device that has just started.
@@ -236,10 +236,19 @@ func (j *Judge) tellFollowers() {
 	if !j.unannounced || !j.ev.Due(j.announcedAt+time.Second) {
 		return
 	}
-	j.unannounced, j.announcedAt = false, j.ev.Now
 	for _, p := range j.peers.All() {
-		if j.peers.Follows(p) {
+		if j.peers.Follows(p) && !j.canWait(p) {
 			j.peers.Prompt(p)
 		}
 	}
+	j.unannounced, j.announcedAt, j.announcedLost = false, j.ev.Now, j.verdict.Lost
+}
+
+// canWait reports whether a hub leaves a caller to hear of silent hubs by its link, or at its next check.
+// The lone devices of a large mesh take half a minute or more to look for one anyway.
+func (j *Judge) canWait(p *peers.Peer) bool {
+	if calm := !j.verdict.Lost && !j.announcedLost; !calm || !j.hubs.HasSelf() || !j.ev.InLargeMesh() {
+		return false
+	}
+	return !p.Linked() && !j.ev.Near(p.Key) && !j.ev.View.IsVoucher(p.Key)
 }
