@@ -71,10 +71,18 @@ All of them together, in the swarm of `health-system-tenth`, before the hubs too
 
 The start also ended 3.8 s sooner, which accounts for part of its lower counts.
 
+**In a mesh of over 15,000, only the hub of its link tells a lone device at once that another has died.** The others say so at its next check. In a test with 100 lone devices, the hubs' checks after one death fell from 389 to under 150.
+
+## Liars
+
+- 1,500 fresh seeds with listed hubs (`--seeds 1100000:1101500`) had 509 faults in which gateways lied. One missed its cut-off, at a busy laptop whose first hub had called itself congested and then fallen silent, and whose address then changed. It still lacked the order after 7 s, where its bound was 6.6. Seven missed `recovery`, and 139 `site-load`. That is 9%, against 7% in 400 other seeds before. The same seeds were not run on the earlier code.
+- On 99 daemons, `reach/hubs-lie-and-fail` cut off eight thieves in 0.83 s at worst.
+
 ## What went wrong
 
 - **A record named hubs that had never answered.** To sign one record and not three, a device names its first choices before they answer. At a site that could reach only one, the others stayed in the record, and tunnels kept trying them. They now leave it once they fall silent.
 - **Putting off every link that replaces another was unsafe.** As a site starts, its borders all take the same hub for a moment, and would have kept it for minutes. Only a link to a hub that is back from a silence waits, and only while M others stand.
+- **A full hub took no second link,** so a lone device whose one link led to a liar never got its entry. A link that a gap or an admin calls for now waits only for a hub that has no room at all.
 - **Commands needed more than the log has.** `qmesh phone add` reads a gateway's LAN address from its record, so a daemon now fetches a listed hub's record when a command asks.
 - **The simulator's fixed seeds are marginal.** Seed 707443 passed with only 3 of 8 draws of the network's losses before any of this, so most changes flip it. Two real faults lay behind other flips: [a server sought for one lost check](bugs/one-lost-check-has-every-device-seek-a-server.md), and a site with no UDP that asked for its outside address four times a second.
 

@@ -34,6 +34,6 @@ steps:
 duration: 22s
 swarm:
   phases:
-    start: {hub_messages: 120000, hub_kb: 30000}
-    calm: {hub_messages: 26000, hub_kb: 9000, hub_copies: 3200}
-    faults: {hub_messages: 52000, hub_kb: 13000, hub_copies: 2800}
+    start: {hub_messages: 70000, hub_kb: 15000}
+    calm: {hub_messages: 24000, hub_kb: 8000, hub_copies: 2000}
+    faults: {hub_messages: 50000, hub_kb: 11000, hub_copies: 1800}

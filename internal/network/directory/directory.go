@@ -188,8 +188,12 @@ func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
 // At gives the time and the membership of an event.
 func (d *Directory) At(now time.Duration, v *view.View) {
 	was := d.view.Roster
-	if d.now, d.view = now, v; v.Roster != was {
-		d.reviewListed()
+	if d.now, d.view = now, v; v.Roster == was {
+		return
+	}
+	d.reviewListed()
+	if moved := v.Roster.Format() != was.Format() || !slices.EqualFunc(v.Roster.Hubs(), was.Hubs(), roster.Hub.Equal); moved && d.own.record != nil {
+		d.takeTurn() // a whole site may have new holders
 	}
 }
 

@@ -204,3 +204,26 @@ func TestBeforeFormat6RecordsStayWhereTheLastReleaseLooks(t *testing.T) {
 		}
 	}
 }
+
+type largeLAN struct{ noLAN }
+
+func (largeLAN) Size() int { return 3000 }
+
+func TestALargeSiteTakesTurnsToMoveItsRecordsAtTheSwitch(t *testing.T) {
+	m := newMesh(t, rankedFormat-1)
+	m.link(m.laptop, keysOf(m.gateway))
+	m.settle()
+	holders := func() int {
+		return len(lists.Filter(m.hubs, func(d *Directory) bool { return d.Location(m.laptop.cfg.Key) != nil }))
+	}
+	for _, hub := range m.hubs {
+		delete(hub.entries, m.laptop.cfg.Key)
+	}
+	m.laptop.site, m.now = largeLAN{}, m.now+time.Hour
+	m.change(roster.Change{Format: rankedFormat})
+	early := holders()
+	m.now += 5 * time.Minute
+	if m.settle(); early > 0 || holders() == 0 {
+		t.Errorf("%d new holders had its record at once, and %d in the end", early, holders())
+	}
+}
