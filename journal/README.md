@@ -62,6 +62,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [proxies](proxies.md) | How does an order pass the data that an HTTP proxy holds? |
 | [thin-hubs](thin-hubs.md) | What gets an order through a hub whose uplink is full? |
 | [hubs-at-scale](hubs-at-scale.md) | Which hubs get the work among 100,000 devices, and what does a start cost them? |
+| [who-uses-which-hub](who-uses-which-hub.md) | What must a device learn about the hubs, and how few links can it keep? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [mass-removal](mass-removal.md) | How does a removal of 5,000 devices cross rural uplinks? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
