@@ -190,6 +190,7 @@ func TestOneAgentServesAPhoneAndTheHelpdesk(t *testing.T) {
 	lost.See("Let helpdesk change devices", "Signed by 2 of the 3")
 	lost.Click("Approve")
 	lost.See("is in force")
+	d.Settle()
 	d.Run(atOffice, "phone", "add", "ward-phone", "--via", "clinic1-gateway", "--tag", "phone", "--out", helpdesk+".phone", "--key", helpdesk, "--yes")
 	d.Wait("the helpdesk's phone is a member", 20*time.Second, func() bool { return strings.Contains(d.Run("clinic3-1", "devices"), "ward-phone") })
 
