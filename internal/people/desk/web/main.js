@@ -155,7 +155,11 @@ async function refresh() {
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;
   const state = response.json();
-  if (state.signer !== installed || Boolean(state.agent) !== atAgent) return location.reload();
+  if (state.signer !== installed) return location.reload();
+  if (Boolean(state.agent) !== atAgent) { // the agent's key has just replaced the browser's
+    synced = false;
+    return wake();
+  }
   await show("cards", () => {
     display(above, cards, below, search.form, finished, spare);
     if (!atAgent) warm().catch(() => {}); // a tap tries again, and says what is wrong
