@@ -87,6 +87,11 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 
 // advise says what has happened to an item, and what moves it on.
 func (s *sitting) advise(item signer.Item) {
+	if item.Holdup != "" && s.hasAgent() {
+		s.notef("%s", item.Holdup)
+		s.notef("If most admins have agents, those land it in a few seconds. Otherwise see 'qmesh pending %s'.", item.ID)
+		return
+	}
 	for _, note := range item.Notes {
 		s.notef("%s", note)
 	}
