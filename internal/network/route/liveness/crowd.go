@@ -17,7 +17,7 @@ const (
 	leastFarCrowd = 128
 	// A crowd asks one question in crowdGap between them, and each gives it crowdPatience for each member to answer.
 	crowdGap, crowdPatience = 100 * time.Millisecond, 10 * time.Millisecond
-	// One beyond the LAN repeats a question once in farGap between them, but none waits longer than timing.FarTurn.
+	// One beyond the LAN repeats a question once in farGap between them, and each waits from half of timing.FarTurn to all of it.
 	farGap = 200 * time.Microsecond
 	// A crowd is told again after retellCrowd, and forgets after twice that.
 	retellCrowd = 5 * time.Minute
@@ -93,6 +93,9 @@ func (c *Crowd) Untold(p *peers.Peer) uint16 {
 	return size
 }
 
+// MayGather reports whether a crowd may be calling this device that it has yet to count, as after a restart.
+func (c *Crowd) MayGather() bool { return c.ev.Open || c.peers.Len() >= leastFarCrowd }
+
 // Besets reports whether a peer beyond the LAN has said that it is crowded.
 func (c *Crowd) Besets(p *peers.Peer) bool {
 	return c.ev.Within(2*retellCrowd, c.crowds.Read(p.Slot).saidAt) && !c.ev.Site.Near(p.Key)
@@ -103,7 +106,7 @@ func (c *Crowd) FarTurn(p *peers.Peer) time.Duration {
 	if !c.Besets(p) {
 		return 0
 	}
-	return min(time.Duration(c.crowds.Read(p.Slot).size)*farGap, timing.FarTurn)
+	return min(max(time.Duration(c.crowds.Read(p.Slot).size)*farGap, timing.FarTurn/2), timing.FarTurn)
 }
 
 // Questioned follows a peer's question about a tunnel, and returns the size of crowd to tell it of, or 0.

@@ -18,7 +18,7 @@ type situation struct {
 	timeout, patience, turn, farTurn time.Duration
 	// likely is set if it has a path that works, and has lately been heard.
 	flows, near, likely, hasPath, located bool
-	// suspect is set if that path has failed a check already, and calling if anyone can reach this device, and the peer just has.
+	// suspect is set if that path has failed a check already, and calling if the peer has just come straight here, perhaps in a crowd.
 	suspect, calling bool
 	// gentle is set if the peer may only be late. Every way then leads to the same queue.
 	gentle bool

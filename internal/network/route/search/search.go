@@ -154,7 +154,7 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 		flows: r.peers.Flows(p), near: r.ev.Site.Near(p.Key), likely: p.Works() && r.ev.Within(timing.Idle, p.Heard),
 		hasPath: !p.Path.None(), located: r.ev.Dir.Located(p.Key),
 		suspect: s.cause != 0, gentle: r.isGentle(p), farTurn: r.needs.Crowd.FarTurn(p),
-		calling: r.ev.Open && p.CameStraight(r.ev.Now) && r.ev.Within(timing.Early, p.BackAt),
+		calling: r.needs.Crowd.MayGather() && p.CameStraight(r.ev.Now) && r.ev.Within(timing.Early, p.BackAt),
 	}
 }
 
