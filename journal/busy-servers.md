@@ -16,8 +16,9 @@ A study of 300 clients, each sending two packets a second with no reply, counted
 | Only the tunnel can tell a keepalive from a forgery or a replay, so it tells the routes. Such a keepalive also ends a search on a direct path, since the server was only late | `Node.Acknowledged` |
 | **A server with 128 far tunnels says that it is crowded.** Its clients then probe their path first, try one relay in a round, ask for no punch at first, and double their waits | `planRound` |
 | They time their own path again before they scout others, and resend nothing to a server that answers on the old path | `survey`, `Searcher.Found` |
-| They repeat a question once in 0.2 ms for each client, up to 2 s | `Crowd.FarTurn` |
+| They repeat a question once in 0.2 ms for each client, but in no less than 1 s and no more than 2 | `Crowd.FarTurn` |
 | The server challenges and punches once a second for each client, however many relayed probes come | `Node.onlyAnswers` |
+| A device that may have a crowd does not search for a peer that is already calling it, and invites those for whom it has no room to start a handshake | `planRound`, `consumeCheck` |
 | **A relay is checked once for all its flows,** and they all take their spare ways when it is silent | `search/relays.go` |
 | Each pair of daemons rekeys up to 30 s early, by its keys | `session.earliness` |
 
@@ -61,6 +62,12 @@ So they got through about 12,000 probes a second, while 27,000 came in the first
 
 **A shorter queue for probes was not taken.** With a patience of 1 s in place of 8, one run left nearly every client silent for all 10 s. So did the next run with 8 s, on a machine that was as full, so that proves nothing.
 But a client's answer shares the queue with its questions, and is the one probe that nobody repeats. An earlier patience of 2 s had been lengthened for that reason. Sending fewer probes shortens the queue without losing answers.
+
+## Whole daemons
+
+`reach/dispatch-600` gives a server of 600 a quarter of a core. The study found it silent for 9.5 to 16 s after a restart. It now takes 5.0 s, and so **misses** its 3 s, while new addresses and a cut path take 1.0 s.
+The turn was at first only 0.12 s at that size, and a server with no endpoint still searched for its callers. Mending both moved the median client from 2.6 s to 2.3 and the ninth in ten from 4.6 s to 3.5, but not the last. In the simulator it took the restart from 4.5 s to 3.4.
+By arithmetic, 600 handshakes and their datagrams take over half a second of a core. That is 3 s of what this server has to spare, so the rest must come from cheaper handshakes.
 
 ## A relay that dies
 

@@ -1,7 +1,7 @@
 # A parcel firm's 600 scanners each report twice a second to one public server, which sends nothing back.
 # The server has a quarter of a core, as 4,800 scanners would have two. That is enough in calm.
 # Their carrier renumbers them, the server restarts, and then ten lose their direct way to it.
-# Target: no flow is silent for 3 s.
+# Target: no flow is silent for 3 s. The restart misses that, which is a known issue.
 version: 1
 name: dispatch-600
 seed: 12
