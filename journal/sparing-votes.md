@@ -17,6 +17,7 @@ The figures are the study's, as the share of changes that were late with 5 / 6 /
 | nine agents, and nobody votes for an undecided change | 0 | proposals would need a new message, and a new rule of what is safe to sign |
 
 As built, none of 1,205, 1,221 and 1,216 changes was late (`TestMonthsOnARota`, three months each). That test is harder than the study's in two ways: an admin cannot answer while its agent is down, as with a phone, and one proposal in twenty has a single dissenter.
+With six answering, one month of it left 150 of 413 changes late with no agents, and 140 of 412 with five. So sparing helps only when nearly everyone does it. Nine agents that do not spare left 4 of 127 late in the quick month.
 
 ## How a command knows that its key has an agent
 
@@ -31,6 +32,12 @@ The prototype's agents never raced and never met a partition. In the simulator t
 - **A wrong guess: that agents always land a decided change.** In 4 of 1,271 debates with an agent for everyone, too few admins could deny a change in the way.
   One that was traced had been proposed under earlier admins, at a cut-off site. People must then decide that change, and `pending` names them.
 - The prototype dropped every undecided change from a proposer's opener. It is now carried if too few could deny it, and so is the addition of a device that the new change names.
+- Passing slow changes at once exposed [an edit that could land ahead of its device](bugs/edit-lands-ahead-of-a-passed-addition.md).
+
+A sweep of 2,900 storms and 17,500 debates found no fork, loss or late change. Agents alone finished 7,660 of the 7,683 debates with an agent for everyone, among the last 15,000.
+In 17, too few could deny a change. In 3, a lower quorum would have completed a removal, which the rules leave to a person, and the check now excuses that.
+In the other 3, the planner took an opener by a rejecter for a voter's `--never-saved`, and stopped asking for denials. It now rules out a rejecter who has denied the change, or voted for a rival.
+One debate with few agents needed more than four commands each, and is a known issue.
 
 ## Closing a former quorum
 

@@ -160,9 +160,18 @@ func (b *board) passesOnAWord(opener *chain.Node, h *held) bool {
 	}
 	return slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
 		voted := func(admin wire.Key) bool {
-			return n.Voted(admin) || b.Ledger.TookBack(n, admin) && slices.ContainsFunc(opener.Header.Lists, asked)
+			return n.Voted(admin) || b.mayHaveWithdrawn(n, admin, h.id) && slices.ContainsFunc(opener.Header.Lists, asked)
 		}
 		return slices.Contains(opener.Header.Lists, n.Hash) && slices.ContainsFunc(safety.Voters(opener), voted)
+	})
+}
+
+// mayHaveWithdrawn reports whether an admin's rejection of a change may have taken back a vote on an entry that holds it.
+// It has not if the admin voted for a rival in that slot, or has denied the change since.
+func (b *board) mayHaveWithdrawn(n *chain.Node, admin wire.Key, id wire.Hash) bool {
+	return b.Ledger.TookBack(n, admin) && !slices.ContainsFunc(b.Nodes, func(other *chain.Node) bool {
+		rival := other != n && other.Header.Slot == n.Header.Slot && other.Voted(admin)
+		return rival || safety.Above(other.Header.Slot, n.Header.Slot) && safety.Denies(other, admin, id)
 	})
 }
 

@@ -31,6 +31,8 @@ type agent struct {
 	// An agent that is down comes back at downUntil. If its owner is phoneOnly, the key stays sparing meanwhile.
 	downUntil time.Duration
 	phoneOnly bool
+	// held is why its last round cast no vote, if the rules refused one.
+	held error
 	// idle holds what the last round saw, if that round found nothing to do.
 	idle *agentsView
 }
@@ -94,6 +96,7 @@ func (g *agent) work() {
 		return o
 	})
 	g.pace.Note(result)
+	g.held = result.Held
 	g.w.seen["agents' votes"] += len(result.Bundle.Records)
 	if g.idle = nil; result.Bundle.Empty() && !result.Proposed && g.at.usable() {
 		g.idle = new(g.view())
@@ -112,7 +115,7 @@ func (w *world) everySiteIsLevel(at *node) bool {
 	})
 }
 
-// leaveItToAgents checks Unattended, unless tooFewCanDeny.
+// leaveItToAgents checks Unattended, unless tooFewCanDeny or a change completesARemoval.
 func (d *debate) leaveItToAgents() {
 	if len(d.agents) < len(d.admins) {
 		return
@@ -125,7 +128,7 @@ func (d *debate) leaveItToAgents() {
 		return len(goals) == 0 && (queued || d.closingIsDisputed() || !d.everySiteIsLevel(at))
 	}
 	for start := d.now; !done(); d.wait(agentsEvery) {
-		if d.now > start+15*agentsEvery && d.tooFewCanDeny(goals) {
+		if d.now > start+15*agentsEvery && (d.tooFewCanDeny(goals) || d.completesARemoval()) {
 			d.seen["landings that agents left to people"]++
 			return
 		}
@@ -158,4 +161,9 @@ func (d *debate) tooFewCanDeny(goals []string) bool {
 	}
 	tooFew := func(voted []wire.Key) bool { return len(lists.Without(able, voted)) <= len(a.Admins)-a.K }
 	return len(able) < a.K || slices.ContainsFunc(slices.Collect(maps.Values(voters)), tooFew)
+}
+
+// completesARemoval reports whether a lower quorum would cut a device off, which a key signs only once its owner has been shown that.
+func (d *debate) completesARemoval() bool {
+	return slices.ContainsFunc(d.agents, func(g *agent) bool { return wire.Reason(g.held) == signer.ErrUnforeseen })
 }
