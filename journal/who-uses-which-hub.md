@@ -69,7 +69,7 @@ All of them together, in the swarm of `health-system-tenth`, before the hubs too
 | the same as three hubs fail | 18 lacked it at 16 s | 8.3 s |
 | the whole swarm's memory | 16.2 GiB | 14.2 GiB |
 
-The start also ended 3.8 s sooner, which accounts for part of its lower counts.
+The start also ended 3.8 s sooner, which accounts for part of its lower counts. A second run, with the turns, had its last lease at 10.2 s and 51,769 messages.
 
 **In a mesh of over 15,000, only the hub of its link tells a lone device at once that another has died.** The others say so at its next check. In a test with 100 lone devices, the hubs' checks after one death fell from 389 to under 150.
 

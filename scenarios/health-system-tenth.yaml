@@ -34,6 +34,6 @@ steps:
 duration: 22s
 swarm:
   phases:
-    start: {hub_messages: 70000, hub_kb: 15000}
-    calm: {hub_messages: 24000, hub_kb: 8000, hub_copies: 2000}
-    faults: {hub_messages: 50000, hub_kb: 11000, hub_copies: 1800}
+    start: {hub_messages: 70000, hub_kb: 14000}
+    calm: {hub_messages: 20000, hub_kb: 6200, hub_copies: 1000}
+    faults: {hub_messages: 43000, hub_kb: 9000, hub_copies: 1000}
