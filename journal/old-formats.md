@@ -30,3 +30,8 @@ A device of 66a9f5b0 follows such a certificate only once the removal is logged.
 - In an old log, a removal that only the previous release's tools sign has no named deciders on upgraded devices.
 - Deleting the guessing showed a race. If the votes' order reached a device ahead of the certificate, the device dropped the certificate as a repeat. It now keeps one that names its deciders.
 - The simulator's admins can no longer change in format 3, apart from a thaw. So only unit tests now cover how dates and handovers are read. Its landing runs moved from format 4 to 5.
+
+## What was deleted, and checked
+
+The product lost 938 lines and gained 250. What stays of the plan's list reads or relays 66a9f5b0's orders, dates and texts.
+Fresh seeds ran without a failure: 3,510 storms that begin in format 3 or 4, 963 others, and 600 landing runs. That is too few to test a rate of 1 in 20,000. No storm begins in format 1 or 2.

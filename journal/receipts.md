@@ -54,6 +54,7 @@ Every device offered 128 receipts after a large removal. That was most of what t
 
 The losers were weighed by arithmetic. A list's receipt says that no packet came from any of its keys, so it names the keys that did send one, and those get receipts of their own.
 Past 16 of them, as at a server, the device signs 128 single ones as before, the senders first. Its time of cut-off is the latest of the list's.
+Signing a list of 100,000 keys takes a device about 0.15 s.
 
 | keys removed | one device's offer, before | now | keys proved once it is off, before | now |
 |---|---|---|---|---|

@@ -41,8 +41,28 @@ So each tool now deals with the removals before it looks at the rest.
 | a desk that has just started lays its card | 0.9 s |
 | a running desk does (`BenchmarkTheftAtARunningDesk`). Its page asks once a second | 0.24 s |
 
-So the commands miss the target of 1 s in their worse runs. Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
+So the commands missed the target of 1 s in their worse runs. Most of what is left is loading the queue, which applies each entry. Sorting only the broken pairs, and looking each alias up once, took a third off that.
 Five agents that share those three cores took 12 s longer to cut a device off behind that queue, and 6 s longer once they read it only when it changed. They were not timed on machines of their own.
+
+## What was left
+
+A profile of loading and surveying that queue took 0.87 s of processor time, with no one hot spot.
+
+| part | before | change | after |
+|---|---|---|---|
+| encoding the settings, mostly the 256 precedents, again for each entry | 150 ms | the parent's bytes are copied | 55 ms |
+| indexing every precedent's edits for each change | 70 ms | only the edited devices are indexed | not profiled again |
+| the survey, which counts and checks what is ahead of each change | 100 ms | each entry's part is remembered | 65 ms, before the check was remembered too |
+| looking for what each change follows | 40 ms | a set | not profiled again |
+
+| to the theft, three runs each at a load of about 400 on 32 cores | before | after |
+|---|---|---|
+| `pending` shows it | 844, 933, 990 ms | 595, 665, 723 |
+| `approve --all` asks | 824, 940, 1,001 | 614, 759, 834 |
+| it has signed | 1,136 in one run, at a load of 70 | 752, 784, **1,025** |
+
+The first two rows alternated the builds. A larger heap between collections (`GOGC=400`) took a fifth off `pending` and nothing off `approve`, so it was left out.
+Signing the order from the accepted log alone would need no queue at all. It was not tried, because the checks for leavers and for too few vouchers read what waits.
 
 ## A stalled request
 
