@@ -93,6 +93,7 @@ So flows that reach their relay by TCP, or whose second relay dies, move no soon
 ## Other things that went wrong
 
 - At first any answer to a probe made the sender stop expecting acknowledgements. It then probed at its old pace, and each late answer did the same again. After new addresses a client sent 15 probes, and it now sends 5.
+- Only a later packet noticed that an acknowledgement was overdue. A model then found that a flow of one packet in 0.7 s took 2.8 s to leave a cut path, against 1.4 s before. A sparse flow now sets a timer.
 - Keepalives carry no time, so an estimate of the round trip that a stall had raised stayed high. Each acknowledgement now pulls it towards the last answer's.
 - I first drew each session's time to rekey at random. A test that counts the messages of two runs then differed, and a pair's keys serve as well. Rekeys cost 14% more, and 60 sessions that began together now have at most 10 in a second.
 

@@ -228,7 +228,7 @@ func (n *Node) Tick(now time.Duration) {
 		n.search.Tend(p)
 	}, func(p *peers.Peer) bool {
 		measuring := n.mtu.Busy(p) || n.watch.Busy(p) || n.surveyor.Busy(p)
-		return measuring || n.relays.Busy(p) || n.search.Busy(p)
+		return measuring || n.relays.Busy(p) || n.search.Busy(p) || n.search.AwaitsAck(p)
 	})
 	if !ev.Loopback && ev.Due(ev.Site.Deadline()) {
 		ev.Broadcast(ev.Site.Announce(ev.Now))

@@ -113,3 +113,24 @@ func TestAClientAmongTenThousandRepeatsItselfOnceASecondAtMost(t *testing.T) {
 		}
 	})
 }
+
+func TestASparseFlowLeavesACutPathBeforeItsNextPacket(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, hard, public}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+		laptop, server := w.devices[1], w.devices[2]
+		w.link(laptop, w.devices[0])
+		w.link(server, w.devices[0])
+		w.settle(laptop, server, route.Direct)
+		for range 5 {
+			laptop.tunnel(server, 100)
+			w.wait(4 * hop)
+			laptop.Acknowledged(w.Now(), server.key)
+			laptop.flush()
+			w.wait(time.Second)
+		}
+		w.Cut([]*simnet.Host{laptop.host}, []*simnet.Host{server.host})
+		lost := laptop.tunnel(server, 101)
+		if w.wait(time.Second); server.inbox[lost] != laptop.key {
+			t.Errorf("the packet has not come, and the route is %v", laptop.routeTo(server).Kind)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package search
 import (
 	"time"
 
+	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route/peers"
 	"qmesh/internal/network/timing"
 )
@@ -15,10 +16,10 @@ const ackSlack = 100 * time.Millisecond
 
 // acks is how a flow's acknowledgements stand. The zero value expects none.
 type acks struct {
-	// A packet that leaves from drawAt on must draw one, and the first such left at drawnAt.
-	drawAt, drawnAt time.Duration
-	// overdue is set once that has waited too long.
-	overdue bool
+	// A packet that leaves from drawAt on must draw one, and once one has left that is due at dueAt.
+	drawAt, dueAt time.Duration
+	// timed is set while a timer waits for dueAt, and overdue once that is known to have passed.
+	timed, overdue bool
 }
 
 // Acknowledged follows a keepalive that the tunnel has found to be authentic and new, from a peer that acknowledges flows.
@@ -31,7 +32,7 @@ func (r *Searcher) Acknowledged(p *peers.Peer) {
 		r.peers.Touch(p)
 	}
 	p.RTT.Measure(p.Took) // no probe is coming to forget a late one
-	t.acks = acks{drawAt: now - time.Duration(p.RTT) + timing.Ack + ackSlack}
+	r.setAcks(p, t, acks{drawAt: now - time.Duration(p.RTT) + timing.Ack + ackSlack})
 }
 
 // acksAfterSearch stops expecting them of a peer that has answered a probe and owes one, unless it may only be late.
@@ -55,11 +56,34 @@ func (r *Searcher) expectsAcks(p *peers.Peer, t *tunnel) bool {
 	return t.acks.drawAt != 0 && r.peers.Flows(p)
 }
 
-// missesAck follows a packet of such a flow, and reports whether an acknowledgement is overdue.
-func (r *Searcher) missesAck(p *peers.Peer, t *tunnel) bool {
-	if t.acks.drawnAt == 0 && r.ev.Now >= t.acks.drawAt {
-		t.acks.drawnAt = r.ev.Now
+// sendUnderAcks follows a packet of such a flow, which comes some time after the last. In a dense flow a later packet
+// finds the acknowledgement overdue. A sparse one sets a timer, and keeps the packet for the next path.
+func (r *Searcher) sendUnderAcks(p *peers.Peer, t *tunnel, pkt packet.Packet, gap time.Duration) {
+	switch a, now := &t.acks, r.ev.Now; {
+	case a.dueAt != 0 && now > a.dueAt:
+		r.missAck(p, t)
+	case a.dueAt == 0 && now >= a.drawAt:
+		a.dueAt = now + r.needs.Timeouts.Patience(p) + r.needs.Crowd.FarTurn(p)/4
+		if a.timed = gap > timing.BusyCheck; a.timed {
+			r.needs.Held.Hold(p, pkt, p.Path)
+			r.peers.SetBusy(p, a.dueAt)
+		}
 	}
-	t.acks.overdue = t.acks.drawnAt != 0 && r.ev.Now-t.acks.drawnAt > r.needs.Timeouts.Patience(p)+r.needs.Crowd.FarTurn(p)/4
-	return t.acks.overdue
+}
+
+// AwaitsAck reports whether such a timer is set.
+func (r *Searcher) AwaitsAck(p *peers.Peer) bool { return r.tunnels.Read(p.Slot).acks.timed }
+
+func (r *Searcher) missAck(p *peers.Peer, t *tunnel) {
+	if t.acks.overdue, t.acks.timed = true, false; !r.Busy(p) {
+		r.restart(p, 0).cause = missedAck
+	}
+}
+
+// setAcks ends the wait for one.
+func (r *Searcher) setAcks(p *peers.Peer, t *tunnel, next acks) {
+	if t.acks.timed && t.search == nil {
+		r.needs.Held.Drop(p)
+	}
+	t.acks = next
 }

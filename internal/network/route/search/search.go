@@ -136,6 +136,9 @@ func (r *Searcher) end(p *peers.Peer) {
 
 // Tend takes a search's next step, if that is due.
 func (r *Searcher) Tend(p *peers.Peer) {
+	if r.AwaitsAck(p) && r.ev.Due(r.tunnels.Read(p.Slot).acks.dueAt) {
+		r.missAck(p, r.tunnels.Edit(p.Slot))
+	}
 	switch s := r.search(p); {
 	case s == nil:
 	case r.ev.View.IsBarred(p.Key), r.ev.Now-p.UsedAt > timing.Persist && s.rounds > 0:

@@ -12,6 +12,7 @@ import (
 // Send puts a tunnel's packet on a peer's path, and has that checked if it is in doubt.
 func (r *Searcher) Send(p *peers.Peer, pkt packet.Packet) {
 	ev, t, data := r.ev, r.tunnels.Edit(p.Slot), !pkt.Keepalive()
+	gap := ev.Now - p.DataAt
 	p.SentAt, p.UsedAt = ev.Now, ev.Now
 	if data && pkt.Type == packet.Tunnel {
 		p.SendsData(ev.Now)
@@ -20,9 +21,7 @@ func (r *Searcher) Send(p *peers.Peer, pkt packet.Packet) {
 	switch {
 	case !data:
 	case r.expectsAcks(p, t):
-		if r.missesAck(p, t) && !r.Busy(p) {
-			r.restart(p, 0).cause = missedAck
-		}
+		r.sendUnderAcks(p, t, pkt, gap)
 	case !r.trusts(p, t):
 		t.unanswered++
 	}
@@ -89,7 +88,7 @@ func (r *Searcher) Heard(p *peers.Peer, tunnelData bool) {
 	}
 	t.unanswered, t.oneWay = 0, t.oneWay && !tunnelData
 	if tunnelData {
-		t.acks = acks{}
+		r.setAcks(p, t, acks{})
 	}
 	if s := t.search; s != nil && s.rounds == 0 && s.cause == 0 && p.Works() {
 		t.search = nil
