@@ -34,7 +34,8 @@ The prototype's agents never raced and never met a partition. In the simulator t
 - The prototype dropped every undecided change from a proposer's opener. It is now carried if too few could deny it, and so is the addition of a device that the new change names.
 - Passing slow changes at once exposed [an edit that could land ahead of its device](bugs/edit-lands-ahead-of-a-passed-addition.md).
 
-A sweep of 2,900 storms and 17,500 debates found no fork, loss or late change. Agents alone finished 7,660 of the 7,683 debates with an agent for everyone, among the last 15,000.
+Sweeps of 5,400 storms and 20,500 debates found no fork, loss or late change. Only the last 3,000 debates ran on the final planner.
+In one sweep of 15,000, agents alone finished 7,660 of the 7,683 debates that had an agent for everyone.
 In 17, too few could deny a change. In 3, a lower quorum would have completed a removal, which the rules leave to a person, and the check now excuses that.
 In the other 3, the planner took an opener by a rejecter for a voter's `--never-saved`, and stopped asking for denials. It now rules out a rejecter who has denied the change, or voted for a rival.
 One debate with few agents needed more than four commands each, and is a known issue.
