@@ -111,6 +111,11 @@ func (t *trend) sent(now time.Duration, packets int) {
 	t.excess = max(t.excess-2*t.usual()*float64(packets), 0)
 }
 
+// retract takes back a run that was only late.
+func (t *trend) retract(packets int) {
+	t.lost, t.runs, t.excess = max(t.lost-float64(packets), 0), max(t.runs-1, 0), max(t.excess-1, 0)
+}
+
 // congested takes a loss in a queue. Those that come before its sender can react are one event.
 func (t *trend) congested(now, trip time.Duration) {
 	if now-t.jammedAt > 2*trip {

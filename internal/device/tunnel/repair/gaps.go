@@ -26,6 +26,9 @@ type gap struct {
 	seenAt, askAt, endsAt time.Duration
 	// asked counts the requests for it, of tries in all. That is 0 until it has been judged worth repairing.
 	asked, tries int
+	// counted is the messages that the trend has been told were lost. rebuilt is set once parity has been used on it.
+	counted int
+	rebuilt bool
 }
 
 // A cursor is the next counter that a session is expected to bring.

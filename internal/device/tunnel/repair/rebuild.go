@@ -111,6 +111,9 @@ func (r *Receiver) useParity(now time.Duration, parity []byte) (rebuilt [][]byte
 	if !enough || !r.recent.takeTurn(now) {
 		return nil, false
 	}
+	for _, id := range ids {
+		r.gaps.find(id).rebuilt = true
+	}
 	return s.rebuild(found, parity, ids), true
 }
 

@@ -65,7 +65,7 @@ func (r *Receiver) Note(now time.Duration, session uint32, opened [][]byte) [][]
 		id := ID{session, wg.Counter(buf)}
 		skipped, late := r.gaps.advance(id)
 		if late {
-			return r.spare(id)
+			return r.spare(now, id)
 		}
 		if offered {
 			sent += r.skip(now, id, skipped) + 1
@@ -91,12 +91,16 @@ func (r *Receiver) skip(now time.Duration, id ID, skipped uint64) int {
 }
 
 // spare takes a message that is behind the newest, and reports whether an earlier answer has brought it already.
-func (r *Receiver) spare(id ID) bool {
+func (r *Receiver) spare(now time.Duration, id ID) bool {
 	x := r.gaps.find(id)
 	if x == nil {
 		return false
 	}
 	first := x.fill(id)
+	if overtaken := now-x.seenAt < r.queue.last.Trip/2 && (!first || !x.rebuilt); overtaken && x.counted > 0 { // no answer could have come yet
+		r.trend.retract(x.counted)
+		x.counted, r.judged = 0, true
+	}
 	if first && x.tries > 0 {
 		r.tally.Repaired++
 	}
@@ -184,6 +188,7 @@ func (r *Receiver) repairs(now time.Duration, x *gap) bool {
 	case !r.trend.excuses(now, x.missing, trip):
 	case r.queue.last.Keeps:
 		x.plan(now, trip+r.queue.length, r.trend.share())
+		x.counted = x.missing
 	default:
 		r.unkept = true
 	}

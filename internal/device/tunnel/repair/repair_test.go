@@ -248,6 +248,19 @@ func TestACleanLineCarriesNothingMoreAndHoldsNothing(t *testing.T) {
 	}
 }
 
+func TestReorderingIsNotTakenForLoss(t *testing.T) {
+	l := newLine(t, 600*ms)
+	for range 60 {
+		l.upload(99)
+		l.queued = 25 * ms
+		l.send(1, 1200)
+		l.queued = 0
+	}
+	if l.wait(time.Second); l.protector.Wanted() || l.receiver.Loss() > 0.001 || l.holes > 1 {
+		t.Errorf("a loss of %.4f, %d holes and %d extra messages", l.receiver.Loss(), l.holes, l.extra)
+	}
+}
+
 func TestTheFirstLossOnAPathThatWasCleanStartsRepairsAndIsNotWaitedFor(t *testing.T) {
 	l := newLine(t, 600*ms)
 	l.upload(4000)
