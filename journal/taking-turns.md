@@ -43,6 +43,11 @@ The median device's cut-off rose from 0.09 s to 0.15 s, since a site now gets on
 
 Without the echo, a ship's uplink carried 1,336 kB for 40 removals in `leavers-fill-a-ships-uplink`, where the limit is 1,830.
 
+**`retired-tablets` still misses its second.** Its hubs have 15% of a core. In one run each, on a machine whose load was over 300, the 201 took 1.5 s before and 1.7 s after, and the theft 1.0 s and 1.4 s. That shows no gain, and it needs a quiet machine to show more.
+All 10,000 of `health-system-leavers` have not been played again either.
+
+In 1,000 fresh seeds of the simulator, from 1,200,000, no order missed its bound. 76 missed a budget, where 52 of 500 others had before. Three passed 300 entries in a site's NAT, where none of those 500 had.
+
 ## Options
 
 | option | why not |
