@@ -1,0 +1,90 @@
+# Repairing a far path's losses
+
+## The problem
+
+An imaging study of 24 MiB took 441 to 473 s over 20 Mbit/s with a round trip of 600 ms and 1% loss, and 365 to 446 s through Nebula. With no loss it takes 15 s.
+CUBIC takes each loss for congestion, so the limit is TCP's and not the tunnel's. A scanner's TCP cannot be changed. The target was 15 times Nebula's speed, which is 26 s.
+
+A prototype added Reed-Solomon parity to every path whose handshake took over 200 ms, and got 17 to 24 s. But it cost a clean 2 Mbit/s line 28%, had met only single losses,
+lengthened the largest packet, and at first let a peer rebuild a packet that the gate had stopped.
+
+All figures here are from `TestLine` in `e2e/bench`, with real daemons and CUBIC. Up to 18 cases shared three cores at raised priority, on a machine with a load of 100 to 400.
+TCP leaves slow start at any jitter, so single runs vary by ten seconds. Nebula is 1.6.1.
+
+## Parity, repeats or both
+
+Both were built. With **repeats**, the sender keeps its messages for 2.5 s and the receiver asks for the gaps in the session's counters. With **parity**, the receiver rebuilds them.
+Either way the receiver holds back the segments behind a hole, or TCP would see it. Cells give the median and range in seconds, of five runs at bc9b8166, or of two or three for the first two rows.
+
+| 1% loss each way | single packets | runs that average five | outages of 20 ms |
+|---|---|---|---|
+| Nebula | 386 (365–446) | 110 (100–145) | 53 (17–86) |
+| no repair | 441, 473 | 161 (130–178) | 21 (20–88) |
+| parity alone | 28 (17–33) | 58 (36–72) | 22 (20–43) |
+| repeats alone | 51 (32–63) | 33 (24–36) | 22 (18–23) |
+| **both** | 26 (19–28) | 29 (22–33) | 26 (21–28) |
+| both, at 7d9410d8 | 19 (18–26) | 28 (22–30) | 21 (21–28) |
+
+The last two rows differ by nothing that should change their speed, so they show the noise. Over those ten runs the median for single losses is 24 s, or 16 times Nebula's.
+
+**Each loses where the other wins, so both ship.** Parity cannot cover the loss that turns it on, nor a burst that takes a block and its parity. A repeat costs a round trip, and at 1% there is always one outstanding.
+Repeats alone are as good for rare outages, and use fewer bytes. So parity is asked for only while one packet in a thousand begins a run of losses. [The losers](../experiments/lossy-links/README.md) are patches.
+
+**In bursts the ratio is 4, and 15 is out of reach.** TCP loses little more to a burst than to one packet, so Nebula is faster there. A fifteenth of its 110 s is 7 s, and the bytes alone take 11 s on this line.
+
+At 5% loss the study took 24, 29 and 38 s. Through a relay, at 1%, it took 18, 28 and 37 s. On a 2 Mbit/s line with 1% loss, the first 40 s carried 1.1 to 1.3 Mbit/s, against 0.3 to 0.5.
+The repairs add about 8% to the bytes at 1% of single losses, and about 25% with runs of five.
+
+## The design
+
+- **Parity covers sealed messages that have left.** It needs no encryption, and what it rebuilds must open like any message. Its header fits in the counter's eight bytes, so the MTU is unchanged.
+- **The gate judges each packet again** before its repeat, and every packet of a block before the block's parity. The receiver holds packets in front of its gate.
+- **Only a connection with a hole waits.** The receiver reads TCP's sequence numbers, so a call or a terminal beside the upload is not held.
+- **The receiver tells loss from congestion,** from the one-way delay of the shaper's probes. The sender would know that a round trip later. The shaper's own drops come before sealing, so they leave no gap and TCP sees them.
+
+## What failed
+
+| guess | what happened |
+|---|---|
+| Repeats alone would take about 28 s | They took 43 s. A stall of 600 ms idles the sender, and the held data then leaves it in a burst |
+| A steady delay of one round trip would smooth that | Releasing at 1, 1.05 or 1.25 times the pace of arrival gave 38 s to over 60. CUBIC needs twice the window, and overshoots the modem with it |
+| With parity, gentle release would still be best | 1.25 times the pace gave 26 to 31 s, and twice the pace with the pauses cut out gave 21 to 31 s. That was kept |
+| Parity failed under the shaper, in 7 of 10 losses by a rough count | It had stopped. A timer that fired just after a block closed took the sender for idle. Fixing that, and repairing while a queue drains, took the median from 31 to 23 s |
+| Keeping every far packet would cost nothing | A server with many far clients would have kept more than it could hold. A clean path is now kept only for its first 2,000 packets |
+| A wait of 10 ms would tell reordering from loss | On starved cores, two clean runs of five sent 4% more bytes, probably as parity. A loss is now taken back if its packet comes before any answer could. That fix was run only in the model |
+
+## Congestion
+
+A sender that hears of no congestion takes the link. So nothing is repaired while a queue stands, after ten runs of losses beyond twice the usual rate, or above 7% loss.
+These are the Mbit/s of a CUBIC flow outside the mesh, which had a start of 15 s, in three runs each.
+
+| line | no repair | with repair |
+|---|---|---|
+| 20 Mbit/s, 600 ms, a queue of 300 ms | 12.6–15.4 | 11.1–15.8 |
+| 10 Mbit/s, 60 ms, a queue of 300 ms | 6.5–7.3 | 5.8–6.6 |
+| 20 Mbit/s, 600 ms, 1% loss | about 0.5, as any plain flow gets | 0.4–0.6 |
+| 10 Mbit/s, 60 ms, a queue of 2 ms | 1.5–1.6 | 1.2 |
+| 20 Mbit/s, 600 ms, a queue of 10 ms | 1.1–1.9 | 0.9–1.5 |
+
+The last two rows drop a sender's bursts and show no queue, and the repairs there raised the bytes sent to 1.6 to 2.0 times the data. The ceiling of 7% came from that. With it they were 1.4 to 1.5 times,
+and the outside flow got 2.1 to 2.4 and 1.8 to 2.6. Those runs had no control beside them and the machine was calmer, so the share there is not proved. A shallow buffer that loses less than the ceiling looks just like a lossy line.
+
+A call's median delay was 3 to 22 ms over the line's, and its p95 54 to 192 ms. Beside the same upload on a clean line the p95 is about 220 ms, from the end of slow start.
+
+## What a clean line pays
+
+| | 24 MiB at 20 Mbit/s | bytes for each byte | CPU seconds, both ends | Mbit/s on a 2 Mbit/s line |
+|---|---|---|---|---|
+| no repair | 15.3–16.0 s | 1.103 | 2.40–2.50 | 1.57–1.60 |
+| with repair | 15.4–16.4 s | 1.103–1.104 | 2.65–2.71 | 1.57–1.60 |
+
+**The aim of no cost is missed for the processor,** by 7 to 9% on a far path at this rate, or about 1% of a core. It was not profiled. A probe also grows by 4 to 6 bytes.
+A LAN, a path under 40 ms and a tunnel over 120 Mbit/s are offered no repairs once that is known. The library adds 1.65 MB to the program.
+A block of 64 takes 0.1 ms to encode and 0.17 ms to rebuild.
+
+## Still open
+
+- A loss before the first probe, in about the first ten packets, reaches TCP. So does the first loss after 2,000 clean packets. Either costs the study some seconds.
+- When a path's MTU fell in mid-transfer, a tester saw TCP silent for 6.3 s, and once for 15 s, against 4.2 to 4.9 s without repair. The cause was not traced. Held segments may raise TCP's timeout.
+- The test on real daemons failed once in 14 runs, when benchmarks at a higher priority shared its cores. TCP saw nearly every loss. Starved daemons probably made a queue stand, but nine starved runs did not repeat it.
+- A sender's 32 MiB of kept messages last a satellite's round trip up to about 150 Mbit/s in all. Beyond that only parity works.
