@@ -115,6 +115,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
 | [slow-paths](slow-paths.md) | How do relays, the TCP fallback and userspace mode get batching, and how is a relay shared? |
 | [slow-links](slow-links.md) | How does a tunnel learn a modem's rate, without being starved by jitter or a rival? |
+| [lossy-links](lossy-links.md) | Why do far paths get both parity and repeats, and how is loss told from congestion? |
 | [choosing-routes](choosing-routes.md) | How does a tunnel leave a slow or lossy route, without flapping or idle traffic? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
 | **Tools and tests** | |

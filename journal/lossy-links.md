@@ -62,7 +62,7 @@ These are the Mbit/s of a CUBIC flow outside the mesh, which had a start of 15 s
 |---|---|---|
 | 20 Mbit/s, 600 ms, a queue of 300 ms | 12.6–15.4 | 11.1–15.8 |
 | 10 Mbit/s, 60 ms, a queue of 300 ms | 6.5–7.3 | 5.8–6.6 |
-| 20 Mbit/s, 600 ms, 1% loss | about 0.5, as any plain flow gets | 0.4–0.6 |
+| 20 Mbit/s, 600 ms, 1% loss | not run; a flow through Nebula got 0.5 | 0.4–0.6 |
 | 10 Mbit/s, 60 ms, a queue of 2 ms | 1.5–1.6 | 1.2 |
 | 20 Mbit/s, 600 ms, a queue of 10 ms | 1.1–1.9 | 0.9–1.5 |
 

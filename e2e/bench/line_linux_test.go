@@ -34,7 +34,7 @@ const studySize = 24 << 20
 // TestLine is a benchmark, whose cases run side by side. Each times the first byte on a new tunnel, and then an upload of 24 MiB,
 // beside a call. With rival, a flow outside the mesh has a start of 15 s. With again, the study is timed on its second upload.
 //
-//	go test ./e2e/bench -run Line -parallel 12 -line '20/600/1 20/600/1x5' -line.limit 10m -tun.peer nebula=nebula:/usr/bin/nebula
+//	go test ./e2e/bench -run Line -v -parallel 12 -line '20/600/1 20/600/1x5' -line.limit 10m -tun.peer nebula=nebula:/usr/bin/nebula
 func TestLine(t *testing.T) {
 	if *lineNames == "" {
 		t.Skip("needs -line")
