@@ -132,3 +132,23 @@ func TestChecksDoNotStandInForAFlowsReplies(t *testing.T) {
 		}
 	})
 }
+
+// No record gives the address that a punch once found.
+func TestAFlowWhoseOnlyRelayDiesReturnsToItsFormerDirectPath(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, easy, easy}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+		hub, a, b := w.devices[0], w.devices[1], w.devices[2]
+		w.link(a, hub)
+		w.link(b, hub)
+		w.settle(a, b, route.Direct)
+		silence := w.flow(a, b)
+		cut := w.Cut([]*simnet.Host{a.host}, []*simnet.Host{b.host})
+		w.wait(12 * time.Second)
+		silence()
+		cut.Heal()
+		hub.host.Stop()
+		w.wait(15 * time.Second)
+		if got := silence(); got > 3*time.Second {
+			t.Errorf("it was silent for %v", got)
+		}
+	})
+}

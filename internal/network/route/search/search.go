@@ -188,7 +188,9 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 	case oneRelay:
 		r.needs.Explorer.tryNextWay(p, false)
 	case everyWay:
-		if r.Explore(p); r.needs.Ranking.Shuns(p) || len(r.needs.Ranking.Beaten(p)) > 0 {
+		// No record gives the address that a punch found, and with no relay left there is no other punch.
+		noRelay := p.Path.Relayed() && s.rounds > freeRounds
+		if r.Explore(p); noRelay || r.needs.Ranking.Shuns(p) || len(r.needs.Ranking.Beaten(p)) > 0 {
 			prober.PingOthers(p, p.ProvenByUDP())
 		}
 	}
