@@ -43,10 +43,12 @@ type crew struct {
 // Serve works through a stream until it ends. Each worker gets a Read of its own, and those never overlap.
 func Serve(newRead func() Read) {
 	c := &crew{newRead: newRead, call: make(chan struct{}), ended: make(chan struct{}), crowded: runtime.GOMAXPROCS(0) <= maxWorkers}
-	c.unhired.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkers)) - 1)
+	c.unhired.Store(int32(workers()) - 1)
 	c.work()
 	c.running.Wait()
 }
+
+func workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
 
 func (c *crew) help() {
 	select {

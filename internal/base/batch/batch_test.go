@@ -66,6 +66,7 @@ func TestBatchesInFlightAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var order Order
 		var taken atomic.Int32
+		inFlight := int32(perWorker * workers())
 		first := order.Take(1)
 		go func() {
 			for range 2 * inFlight {

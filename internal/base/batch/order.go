@@ -2,8 +2,8 @@ package batch
 
 import "sync"
 
-// inFlight bounds the batches of an Order, and so its memory and the delay that it adds.
-const inFlight = 4 * maxWorkers
+// An Order has so many batches in flight for each worker. That bounds its memory, and the delay that it adds.
+const perWorker, inFlight = 4, perWorker * maxWorkers
 
 // Flows is a set of hashes. Batches whose sets are apart share no flow.
 type Flows uint64
@@ -16,9 +16,9 @@ const AllFlows = ^Flows(0)
 type Order struct {
 	mu   sync.Mutex
 	room sync.Cond
-	// places runs from ticket oldest up to next.
-	places       [inFlight]place
-	oldest, next Ticket
+	// places runs from ticket oldest up to next, and most is how far apart those may be.
+	places             [inFlight]place
+	oldest, next, most Ticket
 }
 
 // A place has no step until it is ready and once that has begun, and no flows once it has ended.
@@ -36,9 +36,9 @@ func (o *Order) Take(flows Flows) Ticket {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.room.L == nil {
-		o.room.L = &o.mu
+		o.room.L, o.most = &o.mu, Ticket(perWorker*workers())
 	}
-	for o.next-o.oldest == inFlight {
+	for o.next-o.oldest == o.most {
 		o.room.Wait()
 	}
 	o.places[o.next%inFlight] = place{flows: flows}
