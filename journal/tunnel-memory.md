@@ -79,3 +79,17 @@ The short queue is for userspace mode only. On Linux a real socket's packets byp
 Bug fixes made the program 1.1 MB larger, and the test failed at 50.5 MB on a busy machine. Its daemon is the test's program, which was 8.7 MB larger than the shipped one.
 The lab's `rpc.Server` finds methods by reflection, so the linker kept every unused method of the product and its libraries. The lab now lists its eight calls.
 That took 5.7 MB off the program, and the peak went from 48.6 MB in one run to 44.1 and 44.7 in two. The shipped program gains nothing by it, and has that much more room under the test's limit.
+
+## Passkeys and parity
+
+WebAuthn, Reed-Solomon and their features made the shipped program 4.5 MB larger, and an idle daemon 2.3 MB. The test gave 49.4 to 52.2 MB on a busy machine, where it had given 48.4 and 48.6.
+Of its 37 MB of program, 30 were resident, and no reflection was keeping dead code. The live heap had 4 MB of gVisor's buffers and 1.2 MB of batches on their way out.
+
+| change | effect |
+|---|---|
+| four batches in flight for each worker that the machine can run, and not for four | half of those batches on two cores |
+| the measured daemon runs a program with no tests and no checker in it | 35.0 MB of program for 37.1. The shipped one has 34.1, so the test still counts more than users pay. **Users gain nothing by it** |
+| unmapping the program's pages after the start. Not chosen | it would lower the figure, and free nothing |
+| one sort for all types. Not tried | Go's 91 copies are 0.9 MB of text, but 147 calls would change |
+
+Together the first two gave 45.9 to 47.9 MB in six runs on a busy machine.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"qmesh/internal/proof/builds"
 	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/labtest"
 	"qmesh/internal/proof/lab/scenario"
@@ -47,6 +48,7 @@ func TestMemoryFollowsThePeersInUse(t *testing.T) {
 	l := labtest.Start(t, `{seed: 20, history: {entries: 2000}, sites: [{name: clinic, devices: 7, networks: [flat]}, {name: away, devices: 993, no_gateway: true, networks: [flat]}],
 		devices: [{on: away, off: true}, {on: clinic-6, behind: 1500, off: true}]}`)
 	const small = "clinic-6"
+	l.Install(builds.Program(t, "e2e/tunnels/testdata/daemon"), small) // a program is resident nearly whole, and this one holds no tests
 	l.Fault(scenario.Start, small)
 	l.Settle("clinic")
 	idle := peakMemory(t, l.StateDir(small))

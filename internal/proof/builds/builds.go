@@ -50,6 +50,14 @@ func (r Release) Build(tb testing.TB, name string) (program string) {
 	return program
 }
 
+// Program builds a folder of this tree.
+func Program(tb testing.TB, folder string) (program string) {
+	tb.Helper()
+	program = filepath.Join(tb.TempDir(), filepath.Base(folder))
+	run(tb, Root(), "go", "run", "-exec", "cp", "./"+folder, program)
+	return program
+}
+
 // An Edit names its file from internal/.
 type Edit = edit.Edit
 
