@@ -39,7 +39,7 @@ Each row adds to the one above.
 | one window | 530 | 0.63 s | 0.91 s | 11 MB |
 
 This small swarm did not show the 3.7 s, which a run of all 10,000 at b0230408 did again. The 300 themselves got slower, from 6.6 s to 9.0: their list now reaches a lone device by one link, and waits for the window.
-The median device's cut-off rose from 0.09 s to 0.15 s, since a site now gets one copy at once where it got six.
+The median device's cut-off rose from 0.09 s to 0.15 s, since a site now gets one copy at once where it got six. A site whose gateway lies or is dead waits a turn or more, and two tests of borders now allow for that.
 
 Without the echo, a ship's uplink carried 1,336 kB for 40 removals in `leavers-fill-a-ships-uplink`, where the limit is 1,830.
 

@@ -88,3 +88,23 @@ func TestAHubThatOftenWaitsForAProcessorSetsABudgetOnlyInASmallMesh(t *testing.T
 		t.Errorf("it has the budgets %v", hub.told.Budgets)
 	}
 }
+
+// A congested hub is not given up on for some seconds, however long it has owed an answer. The test passes while the bug shows.
+func TestKnownIssueABusyDeviceChecksOnlyACongestedHubThatHasDied(t *testing.T) {
+	w, all := roamers(t, 4, 1)
+	roamer := all[0]
+	first, next := w.byKey[roamer.place.Far[0].Key], w.byKey[roamer.place.Far[1].Key]
+	w.forge = func(from *device, m *Message) {
+		if from == first {
+			m.Congestion = datagram.WorstCongestion
+		}
+	}
+	roamer.keepBusy()
+	w.pass(2 * time.Second)
+	first.off = true
+	w.pass(3 * time.Second)
+	asks := w.count(4*time.Second, func(from, to *device, s Send) bool { return from == roamer && to == next && s.Message.Kind == Ask })
+	if asks >= int(4*time.Second/timing.BusyCheck) {
+		t.Errorf("the bug is gone: it made %d checks", asks)
+	}
+}
