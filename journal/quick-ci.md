@@ -100,3 +100,27 @@ Starting it at once, outside the limit of three, worked. It was taken out again,
 ## The result
 
 The first whole run took 27 minutes on 32 cores: 7.6 for the steps that only compute, 2 for `unit` and `race`, 6 for `e2e`, 9.6 for the scenarios and stories, and 2 for those with 1,000 daemons. The estimate had been 20 to 23.
+
+## Hiding the simulators
+
+With more tests the run took 35 minutes on one machine and 42 on another, of which 10 to 12 only computed. The timed steps that followed used 5 to 12 of the 32 cores.
+Idle priority had lost because of the disk. The weakened builds have since moved to memory, so it was tried again.
+
+| change | effect, in one run each |
+|---|---|
+| `pure` and `weakened-rules` at idle priority on half the cores, beside the timed steps | they take 8,600 s of processor time out of the first phase. No scenario, story or independent check failed beside them |
+| the two in turn, starting with the scenarios | they ended 235 s after the timed steps. So they now run side by side, from the first timed step |
+| the swarm in the first phase | it takes 389 s there for 90 to 140 alone, and ends before the compiler |
+| the compiler at low priority, as before | it ended last, 93 s after the others. It now has its share |
+| six independent scenarios at once, and not five | 405 s for 480 |
+| `e2e/gateways` and `e2e/guards` beside the stories | no time. They leave the busiest minutes of `tests`, where daemons stood still for over a second |
+
+## Three tests that failed one run
+
+| test | cause | cure |
+|---|---|---|
+| a voter passes a rejected change | [a bug of the roll call](bugs/roll-call-waits-for-a-light-device.md) | in the product. 3 of 24 loaded runs failed before, and none after |
+| rival candidates both land | the lab ignored `Stolen` in a step that a test did by itself. So only a chance probe put `members-only` to the test | the device now sends as a thief |
+| one leads where VRRP is dropped | a standby that stands still for a second doubts its place, and with no LAN it rightly takes no address. A pause of 1.2 s gave the same failure and the same log | the test shows the box its LAN again, if the box says that it doubts |
+
+A new field of the simulator's scenarios then made one weakened rule's filter match no seed. `TestSeeds` now fails when it has run nothing.

@@ -83,7 +83,9 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
-	workers.Wait()
+	if workers.Wait(); seen["runs"] == 0 {
+		t.Fatalf("no scenario of seeds %s matches %q", *seedRange, *only)
+	}
 	for _, what := range slices.Sorted(maps.Keys(seen)) {
 		t.Logf("%9d %s", seen[what], what)
 	}
