@@ -124,3 +124,6 @@ Idle priority had lost because of the disk. The weakened builds have since moved
 | one leads where VRRP is dropped | a standby that stands still for a second doubts its place, and with no LAN it rightly takes no address. A pause of 1.2 s gave the same failure and the same log | the test shows the box its LAN again, if the box says that it doubts |
 
 A new field of the simulator's scenarios then made one weakened rule's filter match no seed. `TestSeeds` now fails when it has run nothing.
+
+With the simulators beside it, `race` then failed four of the console's tests, whose pages waited 20 s for their server. All of those tests started at once, each with a browser, in the step's busiest moment.
+One had failed so before, on an overloaded machine. They now run after the other packages, five at a time, with their limits as they were.
