@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -80,6 +81,7 @@ func TestAnotherBrowserTellsTheTruthOfAnUnsentAnswer(t *testing.T) {
 	p.Click("Approve")
 	p.See("is being sent")
 	p.evaluate(`while (!window.release) await new Promise((resume) => setTimeout(resume, 10))`)
+	signed := time.Now()
 	d.Fault(scenario.Stop, atDesk)
 	p.evaluate(`await release()`)
 	p.swapBrowser()
@@ -92,6 +94,7 @@ func TestAnotherBrowserTellsTheTruthOfAnUnsentAnswer(t *testing.T) {
 	}
 
 	// This browser's answer counts, though it never hears so.
+	time.Sleep(time.Until(signed.Add(time.Second))) // within one second both would sign the same record, and the first would count too
 	p.divert(isPost, loseReply)
 	p.Click("Approve")
 	p.See("may not have arrived")
