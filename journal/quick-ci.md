@@ -127,3 +127,6 @@ A new field of the simulator's scenarios then made one weakened rule's filter ma
 
 With the simulators beside it, `race` then failed four of the console's tests, whose pages waited 20 s for their server. All of those tests started at once, each with a browser, in the step's busiest moment.
 One had failed so before, on an overloaded machine. They now run after the other packages, five at a time, with their limits as they were.
+
+That run took 34 min 29 s from an empty cache. It also failed a test of two browsers, whose taps are about a second apart. Within one second they sign the same record, and the desk rightly takes the later copy for a repeat.
+With the first tap at the start of a second, 1 of 4 runs failed so. The second browser now waits for another second, and 12 of 12 passed.
