@@ -92,6 +92,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [search-storms](search-storms.md) | Why could a mesh with few reachable gateways collapse as it started, and why did no small change help? |
 | [constant-work](constant-work.md) | How does the network layer do the same work whatever fails? |
 | [health-system-live](health-system-live.md) | What fails first among tens of thousands of live daemons, and is it the product or the lab? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is a run of 100,000 daemons from the limit, and why are the last devices last? |
 | **Tunnels** | |
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [failing-closed](failing-closed.md) | How does nothing leave in the clear, whatever DHCP, other VPNs and firewalls do? |
