@@ -41,6 +41,37 @@ func (h boardHost) Changed(request delegation.Request) {
 		request.Change.Warrant.Name, id, len(request.Tally.Approvals), h.r.ledger.Roster().Authority().K)})
 }
 
+func (h boardHost) SendAlert(to wire.Key, a delegation.Alert) {
+	if h.r.v.member(to) {
+		h.r.send(to, VoucherMessage{Alert: &a}.Frame())
+	}
+}
+
+func (h boardHost) Alerted(a delegation.Alert) { h.r.emit(h.r.AlertEvent(a)) }
+
+// AlertEvent puts one of Alerts in words.
+func (r *Replica) AlertEvent(a delegation.Alert) view.Event {
+	g, _ := r.ledger.Roster().Delegation(a.Delegate)
+	if a.Text == "" {
+		return view.Event{Kind: view.AlertOver, Key: a.Delegate, Detail: fmt.Sprintf("the delegate %s has ended its alert", g.Name)}
+	}
+	return view.Event{Kind: view.Alert, Key: a.Delegate, Detail: fmt.Sprintf("the delegate %s says: %s", g.Name, view.Escape(a.Text))}
+}
+
+// Alerts returns each delegate's latest.
+func (r *Replica) Alerts() []delegation.Alert { return r.v.alerts.Latest() }
+
+// Alert spreads a delegate's alert from a local command.
+func (r *Replica) Alert(now clock.Time, a delegation.Alert) error {
+	r.begin(now)
+	defer r.finish()
+	if r.ledger.Empty() || !r.v.member(r.self) {
+		return fmt.Errorf("%w: only a member carries a delegate's alerts", wire.ErrStranger)
+	}
+	r.v.soon()
+	return r.v.alerts.Receive(r.self, a)
+}
+
 // Requests returns the delegates' open requests, oldest first, and the uses that requests have taken.
 func (r *Replica) Requests() ([]delegation.Request, []roster.Uses) {
 	taken := slices.Clone(r.v.board.Taken())

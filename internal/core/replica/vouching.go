@@ -28,6 +28,7 @@ type VoucherMessage struct {
 	Ahead   bool                `cbor:"5,keyasint,omitempty"`
 	Reports *reports.Message    `cbor:"10,keyasint,omitempty"`
 	Request *delegation.Request `cbor:"12,keyasint,omitempty"`
+	Alert   *delegation.Alert   `cbor:"13,keyasint,omitempty"`
 }
 
 // Frame returns the message for a peer's Receive.
@@ -42,6 +43,7 @@ type vouching struct {
 	receipts *receipt.Service
 	book     *reports.Book
 	board    *delegation.Board
+	alerts   *delegation.Alerts
 	// challenges holds what restored vouchers ask of the admins.
 	challenges *challenge.Board
 	seats      []*seat
@@ -75,6 +77,7 @@ type vouching struct {
 
 func openVouching(r *Replica) error {
 	r.v = &vouching{r: r, board: delegation.NewBoard(boardHost{r}), challenges: challenge.NewBoard(challengeHost{r}, r.cfg.Self), forks: map[wire.Key]error{}}
+	r.v.alerts = delegation.NewAlerts(boardHost{r})
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
@@ -156,6 +159,8 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		return v.receipts.Receive(now.Boot, from, *m.Receipt)
 	case m.Request != nil:
 		return v.board.Receive(now.Boot, from, *m.Request)
+	case m.Alert != nil:
+		return v.alerts.Receive(from, *m.Alert)
 	default:
 		return fmt.Errorf("%w: an empty voucher's message", wire.ErrMalformed)
 	}
@@ -175,6 +180,7 @@ func (v *vouching) linkUp(now clock.Time, peer wire.Key) {
 	v.ring.LinkUp(peer)
 	v.book.LinkUp(peer)
 	v.board.LinkUp(peer)
+	v.alerts.LinkUp(peer)
 	v.challenges.LinkUp(now.Boot, peer)
 	for _, s := range v.seats {
 		s.voucher.LinkUp()
@@ -233,7 +239,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 		if err != nil {
 			v.r.problem(err)
 		}
-		wake = min(wake, receipts, v.ring.Step(now.Boot), v.stepReports(now), v.board.Step(now.Boot))
+		wake = min(wake, receipts, v.ring.Step(now.Boot), v.stepReports(now), v.board.Step(now.Boot), v.alerts.Step(now.Boot))
 	}
 	wake = min(wake, v.stepOdometer(), v.keeper.Step(now), v.stepChallenge())
 	var is view.View

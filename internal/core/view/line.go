@@ -16,6 +16,9 @@ const (
 	Requested Kind = "requested"
 	// Digest: what the delegates have done since the last one.
 	Digest Kind = "digest"
+	// Alert: the delegate with Key needs a person. AlertOver ends that.
+	Alert     Kind = "alert"
+	AlertOver Kind = "alert-over"
 )
 
 // A Line is an event as `qmesh watch --json` prints it, and as a webhook gets it.

@@ -15,6 +15,8 @@ type Delegating interface {
 	Requests(ctx context.Context) (Requests, error)
 	// Request spreads a delegate's request, or approvals of one.
 	Request(ctx context.Context, r delegation.Request) error
+	// Alert spreads a delegate's alert.
+	Alert(ctx context.Context, a delegation.Alert) error
 }
 
 // Requests holds the open ones, oldest first, and the uses that any have taken.
@@ -38,6 +40,7 @@ func delegatingHandlers(s Service) map[string]http.HandlerFunc {
 			}
 			return none, s.Request(ctx, r)
 		}),
+		"alert": answer(func(ctx context.Context, a delegation.Alert) (none struct{}, _ error) { return none, s.Alert(ctx, a) }),
 	}
 }
 
@@ -54,4 +57,17 @@ func (c *Client) Requests(ctx context.Context) (Requests, error) {
 func (c *Client) Request(ctx context.Context, r delegation.Request) error {
 	_, err := call[struct{}](ctx, c, "request", wire.Encode(r))
 	return err
+}
+
+// Alert implements Service.
+func (c *Client) Alert(ctx context.Context, a delegation.Alert) error {
+	_, err := call[struct{}](ctx, c, "alert", a)
+	return err
+}
+
+// An Alert is a delegate's latest. Its Text is empty if all is well.
+type Alert struct {
+	Delegate wire.Key `json:"delegate"`
+	Serial   int64    `json:"serial"`
+	Text     string   `json:"text"`
 }

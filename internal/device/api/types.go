@@ -92,6 +92,8 @@ type Status struct {
 	Sites []Site `json:"sites"`
 	// CutOff is set on a voucher that cannot hear most others. They then seem dark, and raise no alerts.
 	CutOff bool `json:"cut_off"`
+	// Alerts holds each delegate's latest. Warnings has them too.
+	Alerts []Alert `json:"alerts,omitempty"`
 	// Warnings say in plain words what needs a person, and the next step.
 	Warnings []string `json:"warnings"`
 	Counters Counters `json:"counters"`

@@ -58,7 +58,7 @@ func (h *hub) subscribe() (events <-chan *view.Event, cancel func()) {
 // levels says which events are worth a line in the log. The others are at Info.
 var levels = map[view.Kind]slog.Level{
 	view.Received: slog.LevelDebug, view.Saved: slog.LevelDebug, view.Refused: slog.LevelDebug, view.CatchingUp: slog.LevelDebug, view.Requested: slog.LevelDebug,
-	view.TooLate: slog.LevelWarn, view.Quarantined: slog.LevelWarn, view.Waiting: slog.LevelWarn, view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.SiteDark: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
+	view.TooLate: slog.LevelWarn, view.Alert: slog.LevelWarn, view.Quarantined: slog.LevelWarn, view.Waiting: slog.LevelWarn, view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.SiteDark: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
 }
 
 func (d *Daemon) announce(e view.Event) {

@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/device/api"
+	"qmesh/internal/device/notify"
 )
 
 // Requests implements api.Service.
@@ -31,4 +32,31 @@ func (d *Daemon) Request(_ context.Context, request delegation.Request) error {
 		d.watchRemoval(request)
 	}
 	return err
+}
+
+// Alert implements api.Service.
+func (d *Daemon) Alert(_ context.Context, a delegation.Alert) error {
+	if d.mesh == nil {
+		return api.ErrNotRunning
+	}
+	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) { return none, r.Alert(now, a) })
+	return err
+}
+
+// alertMatters has the webhooks repeat each delegate's alert for as long as its text stands.
+func alertMatters(r *replica.Replica) (matters []notify.Matter) {
+	for _, a := range r.Alerts() {
+		if e := r.AlertEvent(a); a.Text != "" {
+			matters = append(matters, notify.Matter{Name: e.Detail, Event: e})
+		}
+	}
+	return matters
+}
+
+func describeAlerts(s *api.Status, r *replica.Replica) {
+	for _, a := range r.Alerts() {
+		if s.Alerts = append(s.Alerts, api.Alert{Delegate: a.Delegate, Serial: a.Serial, Text: a.Text}); a.Text != "" {
+			s.Warnings = append(s.Warnings, r.AlertEvent(a).Detail)
+		}
+	}
 }

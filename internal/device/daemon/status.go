@@ -74,6 +74,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	s.Thresholds.Liars = lease.Tolerates
 	s.Counters.EntriesVerified = stats.Verified
 	describeLedger(&s, r.Ledger())
+	describeAlerts(&s, r)
 	s.Reported = reported(r)
 	for _, change := range r.Withheld() {
 		s.Unsaved = append(s.Unsaved, signer.ID(&change).Short())

@@ -48,6 +48,11 @@ anything that would keep your key from voting.`,
 			for _, device := range here.Outdated {
 				sit.Notes = append(sit.Notes, "WARNING: "+signer.OutdatedWarning(device)+".")
 			}
+			for _, alert := range here.Alerts {
+				if g, ok := l.Roster().Delegation(alert.Delegate); ok && alert.Text != "" {
+					sit.Notes = append(sit.Notes, fmt.Sprintf("WARNING: the delegate %s says: %s.", g.Name, alert.Text))
+				}
+			}
 			waiting := sit.Waiting
 			if len(ids) > 0 {
 				if sit.Waiting, err = findItems(waiting, changes); err != nil {

@@ -1,0 +1,84 @@
+package delegation
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+)
+
+type listener struct {
+	*device
+	alerts *Alerts
+	got    map[wire.Key][]string
+	told   []string
+}
+
+func (l *listener) SendAlert(to wire.Key, a Alert) { l.got[to] = append(l.got[to], a.Text) }
+func (l *listener) Alerted(a Alert)                { l.told = append(l.told, a.Text) }
+
+func newListener() *listener {
+	l := &listener{device: newDevice(), got: map[wire.Key][]string{}}
+	l.alerts = NewAlerts(l)
+	return l
+}
+
+func (l *listener) alert(by wire.Signer, serial int64, text string) Alert {
+	a, _ := SignAlert(l.org.Scope, by, serial, text)
+	return a
+}
+
+func TestTheLatestAlertStandsAndIsPaced(t *testing.T) {
+	l := newListener()
+	say := func(from wire.Key, serial int64, text string) {
+		if err := l.alerts.Receive(from, l.alert(chaintest.Helpdesk, serial, text)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, text := range []string{"first", "second", "second", "third"} {
+		say(feed, int64(i+1), text)
+		l.alerts.Step(time.Duration(i))
+	}
+	l.alerts.Step(l.alerts.Step(time.Second))
+	l.alerts.LinkUp(source)
+	say(feed, 5, "")
+	l.alerts.LinkUp(source)
+	say(source, 4, "third") // from a device that was away
+	for name, lists := range map[string][2][]string{
+		"the sender":      {l.got[feed], nil},
+		"the other link":  {l.got[spare], {"first", "third"}},
+		"the new link":    {l.got[source], {"third", ""}},
+		"the device told": {l.told, {"first", "second", "third", ""}},
+	} {
+		if !slices.Equal(lists[0], lists[1]) {
+			t.Errorf("%s got %q, want %q", name, lists[0], lists[1])
+		}
+	}
+}
+
+func TestOnlyADelegateRaisesAnAlert(t *testing.T) {
+	l := newListener()
+	altered := l.alert(chaintest.Helpdesk, 1, "true")
+	altered.Text = "false"
+	for want, a := range map[error]Alert{
+		wire.ErrForged:        altered,
+		roster.ErrUndelegated: l.alert(l.org.Admins[0], 1, "no delegate"),
+		roster.ErrLimit:       l.alert(chaintest.Helpdesk, 1, strings.Repeat("x", roster.MaxReason+1)),
+	} {
+		if err := l.alerts.Receive(feed, a); !errors.Is(err, want) || len(l.alerts.Latest()) > 0 {
+			t.Errorf("%.20q gave %v, want %v", a.Text, err, want)
+		}
+	}
+	if err := l.alerts.Receive(feed, l.alert(chaintest.Helpdesk, 1, "true")); err != nil {
+		t.Fatal(err)
+	}
+	l.org.Append(l.org.Change(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}))
+	if l.ledger = l.org.Ledger(); len(l.alerts.Latest()) > 0 {
+		t.Error("an alert outlasts its delegation")
+	}
+}
