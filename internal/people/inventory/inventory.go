@@ -11,16 +11,13 @@ import (
 	"strings"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/people/sheet"
 )
 
 // Limits on one inventory.
 const (
 	MaxBytes = 64 << 20
 	MaxRows  = 100_000
-	// maxCells bounds the reader, which takes about 100 bytes for each cell of a row.
-	maxCells = 1 << 16
-	// maxPreamble is how many rows may stand above the header.
-	maxPreamble = 50
 )
 
 // A Row is one device. It has a Request, or else it is a phone, with a Name and a Via.
@@ -75,31 +72,14 @@ func Parse(text string) (Table, error) {
 	if len(text) > MaxBytes {
 		return Table{}, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
 	}
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
-	for line := range strings.Lines(text) {
-		if len(line) > maxCells && strings.Count(line, ",")+strings.Count(line, ";")+strings.Count(line, "\t") >= maxCells {
-			return Table{}, fmt.Errorf("%w: a line of an inventory holds at most %d cells", wire.ErrOversized, maxCells)
-		}
+	cells, r, err := sheet.Open(text, func(c string) bool { return columnOf(c) == request || columnOf(c) == via })
+	switch {
+	case err != nil:
+		return Table{}, err
+	case cells == nil:
+		return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, sheet.MaxPreamble)
 	}
-	for _, comma := range ",;\t" {
-		r := csv.NewReader(strings.NewReader(text))
-		r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = comma, -1, comma != '\t'
-		if cells := findHeader(r); cells != nil {
-			return readTable(r, cells)
-		}
-	}
-	return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, maxPreamble)
-}
-
-func findHeader(r *csv.Reader) []string {
-	for range maxPreamble {
-		// A title may hold a stray quote, so errors above the header don't count.
-		cells, _ := r.Read()
-		if slices.ContainsFunc(cells, func(c string) bool { return columnOf(c) == request || columnOf(c) == via }) {
-			return cells
-		}
-	}
-	return nil
+	return readTable(r, cells)
 }
 
 func readTable(r *csv.Reader, cells []string) (Table, error) {
@@ -113,7 +93,7 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 		}
 		if c != "" {
 			h.index[c] = i
-		} else if !blank(cell) {
+		} else if !sheet.Blank(cell) {
 			t.Ignored = append(t.Ignored, strings.TrimSpace(cell))
 		}
 	}
@@ -128,7 +108,7 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return Table{}, Problem{bad.StartLine, fmt.Errorf("%w: %w", wire.ErrMalformed, bad.Err)}
 		}
-		if blank(cells...) || slices.Equal(cells, h.cells) {
+		if sheet.Blank(cells...) || slices.Equal(cells, h.cells) {
 			continue
 		}
 		t.Ignored = append(t.Ignored, h.firstUnheaded(cells)...)
@@ -145,15 +125,11 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 // firstUnheaded names the columns with no heading in which a row has the first value.
 func (h header) firstUnheaded(cells []string) (names []string) {
 	for i, cell := range cells[:min(len(cells), len(h.cells))] {
-		if blank(h.cells[i]) && !blank(cell) && !h.unheaded[i] {
+		if sheet.Blank(h.cells[i]) && !sheet.Blank(cell) && !h.unheaded[i] {
 			h.unheaded[i], names = true, append(names, fmt.Sprintf("column %d (no heading)", i+1))
 		}
 	}
 	return names
-}
-
-func blank(cells ...string) bool {
-	return !slices.ContainsFunc(cells, func(c string) bool { return strings.TrimSpace(c) != "" })
 }
 
 // swallowsCells reports whether a cell is what lay between two stray quotes, such as ditto marks.
@@ -176,7 +152,7 @@ func (h header) row(line int, cells []string) (Row, error) {
 			return Row{}, fmt.Errorf("a quote under %q runs on into a later cell: take out ditto marks and other stray quotes", h.cells[i])
 		}
 	}
-	if len(cells) > len(h.cells) && !blank(cells[len(h.cells):]...) {
+	if len(cells) > len(h.cells) && !sheet.Blank(cells[len(h.cells):]...) {
 		return Row{}, fmt.Errorf("%d cells under %d headings: put quotes round a cell that holds a list", len(cells), len(h.cells))
 	}
 	cell := func(c column) string {
