@@ -4,6 +4,7 @@ name: health-system-30000
 seed: 1
 lease: 48h
 cold_start: true
+declared_uplinks: true
 history: {entries: 1000, authority: 20, members: 70000, removed: 20000, rules: 10, subnets: true}
 sites:
   - {name: desk, count: 3, devices: 4, uplink: {delay: 10ms, jitter: 3ms, loss: 0.001, nat: easy}}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,9 +34,11 @@ func rootCommand() *cobra.Command {
 
 func runCommand(out *output) *cobra.Command {
 	var (
-		seed     uint64
-		machines []string
-		index    int
+		seed        uint64
+		machines    []string
+		index       int
+		startWithin time.Duration
+		profiled    bool
 	)
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
@@ -47,6 +50,8 @@ func runCommand(out *output) *cobra.Command {
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "use this seed instead of the scenario's")
 	cmd.Flags().StringSliceVar(&machines, "machines", nil, "every machine's `HOST:PORT`, in the same order on each; a machine's daemons take the ports above its own")
 	cmd.Flags().IntVar(&index, "index", 0, "this machine's place among --machines, from 0; machine 0 prints the report")
+	cmd.Flags().DurationVar(&startWithin, "start-within", 0, "begin the steps after this long, and fail, if daemons still lack leases (default: give up after 1 to 5 minutes)")
+	cmd.Flags().BoolVar(&profiled, "profile", false, "take processor and heap profiles of a few daemons, from each sample to the next")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
 		if err != nil {
@@ -64,7 +69,7 @@ func runCommand(out *output) *cobra.Command {
 			return err
 		}
 		return out.produce(cmd, expected, func(o lab.Options) (*record.Record, *check.Report, error) {
-			o.Machines, o.Index = addrs, index
+			o.Machines, o.Index, o.StartWithin, o.Profile = addrs, index, startWithin, profiled
 			return lab.Run(cmd.Context(), plan, o)
 		})
 	}

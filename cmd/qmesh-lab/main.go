@@ -13,6 +13,7 @@ import (
 )
 
 func main() {
+	profile()
 	lab.Main()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)

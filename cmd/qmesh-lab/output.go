@@ -48,7 +48,7 @@ func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run fun
 		err = errors.Join(err, os.MkdirAll(out.dir, 0o700), r.WriteFile(filepath.Join(out.dir, "record.jsonl.gz")))
 	}
 	if r != nil && report != nil {
-		err = errors.Join(err, out.publish(cmd, report, map[string][]byte{"timeline.svg": plot.Timeline(r, *report), "cutoff.svg": plot.CutOff(*report)}))
+		err = errors.Join(err, out.publish(cmd, report, map[string][]byte{"time.txt": []byte(report.Breakdown()), "timeline.svg": plot.Timeline(r, *report), "cutoff.svg": plot.CutOff(*report)}))
 		if problems := report.Problems(expected...); len(problems) > 0 {
 			err = errors.Join(err, errors.New(problems[0]))
 		}

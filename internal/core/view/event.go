@@ -52,4 +52,6 @@ type Event struct {
 	Hash     wire.Hash    `json:"hash,omitzero"`
 	Reason   wire.Refusal `json:"reason,omitempty"`
 	Detail   string       `json:"detail,omitempty"`
+	// From sent the order that barred a key. It is zero if an entry did that.
+	From wire.Key `json:"-"`
 }

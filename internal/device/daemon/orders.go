@@ -82,7 +82,7 @@ func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
 		d.spread(replica.Urgent{Body: bar.Body, From: from, Bars: bar.Keys})
 	}
 	for i := range bar.Events {
-		bar.Events[i].Time = stamp
+		bar.Events[i].Time, bar.Events[i].From = stamp, from
 		d.announce(bar.Events[i])
 	}
 }

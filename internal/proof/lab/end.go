@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -33,9 +34,12 @@ func (l *Lab) End(ctx context.Context) (*record.Record, error) {
 	}
 	l.note(record.Event{Kind: record.Ended})
 	among := l.changed()
-	err := errors.Join(l.stopFlows(), l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}), l.inspect(ctx, among), l.listLog(ctx))
-	if err != nil {
-		return nil, err
+	err := errors.Join(l.enterPhase(LastPhase), l.stopFlows(), l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}), l.inspect(ctx, among), l.listLog(ctx))
+	if err != nil { // the rest of the record is still worth judging
+		l.note(record.Event{Kind: record.Failed, Text: fmt.Sprintf("ending the run on machine %d: %v", l.options.Index, err)})
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	return l.Record()
 }
@@ -119,14 +123,8 @@ func (l *Lab) inspect(ctx context.Context, among []string) error {
 
 func read(ctx context.Context, service api.Service, among []string, into *record.Sample) error {
 	status, statusErr := service.Status(ctx)
-	members, membersErr := service.Devices(ctx)
 	into.Position, into.Head = status.Position, status.Head.String()
-	for _, member := range members {
-		if _, found := slices.BinarySearch(among, member.Name); found {
-			into.Present = append(into.Present, member.Name)
-		}
-	}
-	return errors.Join(statusErr, membersErr)
+	return errors.Join(statusErr, device.ReadMembers(ctx, service, among, into))
 }
 
 // listLog records the entries that the run added, from a device that has them all if there is one.

@@ -92,7 +92,7 @@ func (l *Lab) act(ctx context.Context, s scenario.Step) (err error) {
 		if s.PeakMiB > 0 && l.options.Index == 0 {
 			l.note(record.Event{Kind: record.Capped, Text: s.Label, Bytes: uint64(s.PeakMiB) << 20})
 		}
-		return l.sample(l.local(s.On), s.Label, device.Query{})
+		return errors.Join(l.enterPhase(s.Label), l.sample(l.local(s.On), s.Label, device.Query{}))
 	case scenario.Command:
 		return each(l.local(s.On), func(n *node) error {
 			r := l.Run(ctx, Command{Device: n.Name, Admin: s.Admin, Args: s.Args})

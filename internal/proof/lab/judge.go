@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"qmesh/internal/base/wait"
 	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/machines"
 	"qmesh/internal/proof/lab/record"
@@ -20,7 +19,7 @@ import (
 const judgePatience = 5 * time.Minute
 
 // Judge is called on every machine of a group, with that machine's record, which it puts on the clock of machine 0.
-// There it returns the report. A machine that gives nothing fails a verdict.
+// There it returns the report, and elsewhere one on that machine's devices. A machine that gives nothing fails a verdict.
 func Judge(ctx context.Context, g *machines.Group, own *record.Record, progress func(string, ...any)) (*check.Report, error) {
 	progress("judging this machine's %d events", len(own.Events))
 	x, part := exchange{ctx: ctx, Group: g, progress: progress, lost: make([]bool, len(g.Machines))}, check.NewPart(own)
@@ -31,7 +30,7 @@ func Judge(ctx context.Context, g *machines.Group, own *record.Record, progress 
 	findings := part.Judge(gather(x, machines.Excerpt(g.Index), record.Read))
 	if g.Index != 0 {
 		err = errors.Join(err, x.offer(machines.Findings, func(w io.Writer) error { return gob.NewEncoder(w).Encode(findings) }))
-		return nil, errors.Join(err, g.Await(ctx, machines.Done, 3*judgePatience, 0))
+		return new(part.Report()), err
 	}
 	others := gather(x, machines.Findings, func(r io.Reader) (f *check.Findings, err error) {
 		err = gob.NewDecoder(r).Decode(&f)
@@ -40,8 +39,7 @@ func Judge(ctx context.Context, g *machines.Group, own *record.Record, progress 
 	for machine := 1; machine < len(others); machine++ {
 		part.Add(machine, others[machine])
 	}
-	g.Enter(machines.Done)
-	return new(part.Report()), errors.Join(err, wait.For(ctx, 2*time.Second)) // for the others to hear that
+	return new(part.Report()), err
 }
 
 type exchange struct {

@@ -40,6 +40,10 @@ type Options struct {
 	// It must read the databases that this one writes, of a log in Format.
 	Program string
 	Format  uint64
+	// StartWithin, if set, is how long the daemons have to start and get leases. The steps then begin regardless, and the run fails.
+	StartWithin time.Duration
+	// Profile has a few daemons write profiles, if the program heeds ProfileVariable.
+	Profile bool
 	// Progress, if not nil, is told what the lab is doing.
 	Progress func(format string, args ...any)
 }
@@ -122,7 +126,7 @@ func open(plan *scenario.Plan, o Options) (*Lab, error) {
 			l.nodes, l.byName[d.Name] = append(l.nodes, n), n
 		}
 	}
-	err := errors.Join(l.shareProcessors(), os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
+	err := errors.Join(l.shareProcessors(), l.chooseProfiled(), os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
 	if err != nil {
 		return nil, err
 	}
@@ -196,21 +200,35 @@ func (l *Lab) boot(ctx context.Context, which func(*node) bool) error {
 	})
 }
 
-// bringUp starts the daemons and waits for their leases. The gateways go first,
-// as in a real deployment, unless the scenario asks for a cold start.
+// bringUp starts the daemons and waits for their leases.
 func (l *Lab) bringUp(ctx context.Context) error {
+	if l.options.StartWithin == 0 {
+		return l.startWaves(ctx, min(time.Minute+time.Duration(len(l.Plan.Devices))*100*time.Millisecond, 5*time.Minute))
+	}
+	limited, cancel := context.WithTimeout(ctx, l.options.StartWithin)
+	defer cancel()
+	if err := l.startWaves(limited, l.options.StartWithin); err != nil {
+		l.note(record.Event{Kind: record.Failed, Text: fmt.Sprintf("machine %d did not start within %v: %v", l.options.Index, l.options.StartWithin, err)})
+	}
+	return ctx.Err()
+}
+
+// startWaves starts the gateways first, as in a real deployment, unless the scenario asks for a cold start.
+func (l *Lab) startWaves(ctx context.Context, patience time.Duration) error {
 	waves := []func(*node) bool{func(n *node) bool { return n.Voucher }, func(n *node) bool { return !n.Voucher }}
 	if l.Plan.ColdStart {
 		waves = []func(*node) bool{everyNode}
 	}
-	patience := min(time.Minute+time.Duration(len(l.Plan.Devices))*100*time.Millisecond, 5*time.Minute)
 	for _, wave := range waves {
 		members := l.where(func(n *node) bool { return n.wanted && !n.Joining && wave(n) })
 		l.options.Progress("starting %d members, and waiting for their leases", len(members))
 		if err := l.boot(ctx, wave); err != nil {
 			return err
 		}
-		if err := l.await(ctx, "a lease", patience, members, func(s record.Sample) bool { return !s.Lapsed }); err != nil {
+		if err := l.await(ctx, "a lease", patience, members, func(n *node, s record.Sample) bool {
+			n.leased.Store(!s.Lapsed)
+			return !s.Lapsed
+		}); err != nil {
 			return err
 		}
 	}
@@ -223,7 +241,7 @@ func everyNode(*node) bool { return true }
 func (l *Lab) begin() error {
 	l.note(record.Event{Kind: record.Began})
 	l.begun.Store(true)
-	return l.startFlows()
+	return errors.Join(l.enterPhase(firstSteps), l.startFlows())
 }
 
 // Close ends every process of the run and releases its disks. It leaves the files.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/proof/lab/device"
 	"qmesh/internal/proof/lab/disk"
 	"qmesh/internal/proof/lab/proc"
@@ -37,6 +38,9 @@ type node struct {
 	*scenario.Device
 	lab *Lab
 	launcher
+	profiled bool
+	// leased is set once the lab has seen its first lease.
+	leased atomic.Bool
 	// live is the process while it runs and is not paused.
 	live atomic.Pointer[process]
 	// resting is held while throttle has stopped it.
@@ -90,6 +94,7 @@ func (n *node) start() error {
 			return nil
 		}
 	}
+	spawned := time.Now()
 	p, err := n.spawn()
 	if err != nil {
 		return err
@@ -98,7 +103,7 @@ func (n *node) start() error {
 	n.newest.Store(p)
 	err = p.call("Start", device.Config{
 		Name: n.Name, State: n.state(), Journal: n.journal(), Network: n.lab.network.dir, Host: n.Index,
-		Hold: n.lab.hold(), Settings: n.settings, Doomed: n.lab.doomed(),
+		Spawned: spawned, Uplink: shaper.Rate(n.lab.Plan.DeclaredKbit(n.Device)) * shaper.Kbit, Hold: n.lab.hold(), Settings: n.settings, Doomed: n.lab.doomed(),
 	}, nil)
 	if err != nil && p.doomed.Load() { // by KillHeld
 		return err
@@ -135,6 +140,9 @@ func (n *node) spawn() (*process, error) {
 	p.cmd.Stderr = log
 	if n.Threads > 0 {
 		p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", n.Threads))
+	}
+	if n.profiled {
+		p.cmd.Env = append(p.cmd.Env, ProfileVariable+"="+n.lab.path(profileDir, string(n.role())+"."+n.Name))
 	}
 	proc.Detach(p.cmd)
 	stdin, inErr := p.cmd.StdinPipe()

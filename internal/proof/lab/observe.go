@@ -89,13 +89,13 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 }
 
 // await waits until each node has been seen in the wanted state.
-func (l *Lab) await(ctx context.Context, what string, patience time.Duration, nodes []*node, wanted func(record.Sample) bool) error {
+func (l *Lab) await(ctx context.Context, what string, patience time.Duration, nodes []*node, wanted func(*node, record.Sample) bool) error {
 	var mu sync.Mutex
 	var last string
 	err := Poll(ctx, patience, func() bool {
 		var waiting []*node
 		_ = each(nodes, func(n *node) error {
-			if s, err := n.sample(device.Query{}); err != nil || !wanted(s) {
+			if s, err := n.sample(device.Query{}); err != nil || !wanted(n, s) {
 				mu.Lock()
 				defer mu.Unlock()
 				waiting, last = append(waiting, n), fmt.Sprintf("%s is at position %d (%v; see %s)", n.Name, s.Position, err, n.log())
@@ -166,7 +166,7 @@ func (l *Lab) emptyRecord() *record.Record {
 	for _, d := range l.Plan.Devices {
 		site, key := l.Plan.Sites[d.Site], l.DeviceKey(d.Name).Public()
 		r.Devices = append(r.Devices, record.Device{
-			Name: d.Name, Key: hex.EncodeToString(key[:8]), Site: site.Name, Networks: d.Networks, Machine: l.machine[d.Index],
+			Name: d.Name, Key: hex.EncodeToString(key[:8]), Site: site.Name, Networks: d.Networks, Role: roleOf(l.Plan, &d), Machine: l.machine[d.Index],
 			Voucher: d.Voucher, Joining: d.Joining, Behind: d.Behind, Lossy: site.Uplink.Lossy(),
 			Delay: site.Uplink.Delay, Open: site.Uplink.Open() && !site.NoGateway,
 		})
@@ -191,17 +191,21 @@ func (l *Lab) Record() (*record.Record, error) {
 	return r, errors.Join(err, ownErr)
 }
 
-// blackouts returns the bursts of loss of a second or more, at this machine's sites that no step gives another uplink.
+// blackouts returns the bursts of loss at this machine's sites that no step gives another uplink.
 func (l *Lab) blackouts() (events []record.Event) {
 	for i, site := range l.Plan.Sites {
 		alters := func(s scenario.Step) bool {
 			return s.Do == scenario.SetUplink && slices.Contains(l.Plan.SitesOf(s.On), i)
 		}
-		if site.Uplink.Burst < time.Second || l.hosting[i][0] != l.options.Index || slices.ContainsFunc(l.Plan.Steps, alters) {
+		if site.Uplink.Burst == 0 || l.hosting[i][0] != l.options.Index || slices.ContainsFunc(l.Plan.Steps, alters) {
 			continue
 		}
+		kind := record.Blackout
+		if site.Uplink.Burst < time.Second {
+			kind = record.Burst
+		}
 		for _, at := range l.network.Bursts(i) {
-			events = append(events, record.Event{At: record.Time(at.UnixNano()), Kind: record.Blackout, Text: site.Name, Span: &record.Span{Lasted: site.Uplink.Burst}})
+			events = append(events, record.Event{At: record.Time(at.UnixNano()), Kind: kind, Text: site.Name, Span: &record.Span{Lasted: site.Uplink.Burst}})
 		}
 	}
 	return events

@@ -35,6 +35,7 @@ func Run(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record,
 	}
 	if r, err = runAlone(ctx, plan, o); r != nil {
 		report = new(check.Check(r))
+		err = errors.Join(err, summarise(o, r, report))
 	}
 	return r, report, err
 }
@@ -111,7 +112,12 @@ func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 		return nil, nil, err
 	}
 	report, err = Judge(ctx, s.group, r, l.options.Progress)
-	return r, report, err
+	err = errors.Join(err, summarise(l.options, r, report))
+	if o.Index != 0 {
+		return r, nil, errors.Join(err, s.group.Await(ctx, machines.Done, 3*judgePatience, 0))
+	}
+	s.group.Enter(machines.Done)
+	return r, report, errors.Join(err, wait.For(ctx, 2*time.Second)) // for the others to hear that
 }
 
 func isEnd(e record.Event) bool { return e.Kind == record.Ended }
@@ -125,6 +131,9 @@ func (s shared) together(ctx context.Context, phase machines.Phase) error {
 
 // prepare brings the daemons up with those of the other machines, and returns at the scenario's start.
 func (s shared) prepare(ctx context.Context) (m mark, err error) {
+	counting, stopCounting := context.WithCancel(ctx)
+	defer stopCounting()
+	go s.count(counting)
 	for _, stage := range []func(context.Context) error{s.seed, s.shareRequests, s.bringUp} {
 		if err := stage(ctx); err != nil {
 			return m, err
@@ -142,7 +151,24 @@ func (s shared) prepare(ctx context.Context) (m mark, err error) {
 		return m, err
 	}
 	s.options.Progress("the run began at %s (%d)", m.Zero.Format(time.TimeOnly), m.Zero.Unix())
-	return m, s.begin()
+	if err := s.begin(); err != nil {
+		s.note(record.Event{Kind: record.Failed, Text: fmt.Sprint("starting the traffic: ", err)})
+	}
+	return m, nil
+}
+
+// count tells the others how far this machine's daemons have come, and machine 0 prints the sum.
+func (s shared) count(ctx context.Context) {
+	for printed := (machines.Count{}); wait.For(ctx, 2*time.Second) == nil; {
+		sum := s.group.Count(machines.Count{
+			Started: len(s.where(func(n *node) bool { return n.live.Load() != nil })),
+			Leased:  len(s.where(func(n *node) bool { return n.leased.Load() })),
+		})
+		if s.options.Index == 0 && sum != printed {
+			s.options.Progress("of %d daemons, %d have started and %d have been seen with a lease", len(s.Plan.Devices), sum.Started, sum.Leased)
+		}
+		printed = sum
+	}
 }
 
 // shareRequests takes the joining devices' requests to machine 0, where the admins are.

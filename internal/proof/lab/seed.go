@@ -117,12 +117,13 @@ func (l *Lab) makeHistory(hubs []roster.Hub, writeTemplates bool) error {
 
 // ListedHubs returns the hubs that the first entry lists, as `qmesh hub add --all` would.
 func (l *Lab) ListedHubs() (listed []roster.Hub) {
-	const usualWeight, firstFormat = 20, 6
+	const usualWeight, widestWeight, firstFormat = 20, 200, 6
 	if l.Plan.UnlistedHubs || cmp.Or(l.options.Format, roster.LatestFormat) < firstFormat {
 		return nil
 	}
 	for _, h := range lists.Filter(l.hubs(), func(h hub) bool { return !h.Joining }) {
-		listed = append(listed, roster.Hub{Key: h.key, Endpoints: l.endpoints(h.Device), Weight: usualWeight})
+		weight := min(max(cmp.Or(l.Plan.DeclaredKbit(h.Device), 1000*usualWeight)/1000, 1), widestWeight)
+		listed = append(listed, roster.Hub{Key: h.key, Endpoints: l.endpoints(h.Device), Weight: uint32(weight)})
 	}
 	return listed
 }

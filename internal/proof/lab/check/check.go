@@ -105,6 +105,8 @@ type Report struct {
 	// Notes say where the checker saw less than usual.
 	Notes []string `json:"notes,omitzero"`
 	Figures
+
+	stretches []*stretch
 }
 
 // Check judges a record, whose events are in order of time.
@@ -135,6 +137,7 @@ func (w *world) findings() *Findings {
 func (w *world) report(f *Findings) Report {
 	w.Missing = f.Missing
 	report := Report{Scenario: w.Scenario, Seed: w.Seed, Devices: len(w.Devices), Machines: w.Machines, Notes: w.notes(), Verdicts: f.Verdicts, Figures: f.Figures}
+	report.stretches = w.stretches()
 	for i := range report.Removals {
 		report.Removals[i].finish()
 	}

@@ -41,6 +41,9 @@ type Figures struct {
 	Overall Slowest     `json:"overall,omitzero"`
 	// CutOffOf holds the worst delay for each removed device.
 	CutOffOf map[string]Worst `json:"-"`
+	// Phases and Silences are for the Breakdown.
+	Phases   Phases  `json:"-"`
+	Silences []Worst `json:"silences,omitzero"`
 	// Floor is filled in by a benchmark that measures it.
 	Floor []time.Duration `json:"floor,omitzero"`
 	// DeviceLaps and GatewayLaps are the benchmark's too.
@@ -61,6 +64,11 @@ type Removal struct {
 	// What lies between them is loss, queues and detours, and the rest of Time is LANs and processors.
 	Light   time.Duration `json:"light,omitzero"`
 	Crossed time.Duration `json:"crossed,omitzero"`
+	// Entry is when the last connected device accepted the removal's entry.
+	Entry time.Duration `json:"entry,omitzero"`
+	// Troubles names the faults that were in force, and Ways counts the devices by how the order came to them.
+	Troubles string         `json:"troubles,omitzero"`
+	Ways     map[string]int `json:"ways,omitzero"`
 	// Stragglers are the last few devices, the very last first.
 	Stragglers []Straggler `json:"stragglers,omitzero"`
 	// Each holds the time of each connected device, in rising order.
@@ -96,13 +104,14 @@ type Probes struct {
 }
 
 func (w *world) figures() Figures {
-	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Peaks: w.peaks(), Start: w.start(), Loads: w.loads()}
+	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Peaks: w.peaks(), Loads: w.loads(), Phases: Phases{}}
+	f.Start, f.Silences = w.start(f.Phases), w.silences(f.Phases)
 	for _, c := range w.changes {
 		for _, n := range c.effort {
 			f.Effort = max(f.Effort, n)
 		}
 		if c.removal {
-			f.Removals = append(f.Removals, w.removal(c)...)
+			f.Removals = append(f.Removals, w.removal(c, f.Phases)...)
 		} else if c.device != nil {
 			f.Adds = append(f.Adds, w.add(c)...)
 			w.join(c, &f)
@@ -149,7 +158,7 @@ func (w *world) connected(d, origin *device, start record.Time) period {
 	return gaps[0]
 }
 
-func (w *world) removal(c *change) []Removal {
+func (w *world) removal(c *change, phases Phases) []Removal {
 	first := w.firstBarred(c.device)
 	if first == nil {
 		return nil
@@ -159,7 +168,7 @@ func (w *world) removal(c *change) []Removal {
 		return nil
 	}
 	thief, origin, start := c.device, w.byName[command.Device], w.handed(command)
-	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start), Sites: map[string]time.Duration{}}
+	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start), Sites: map[string]time.Duration{}, Troubles: w.troubles(start), Ways: map[string]int{}}
 	var all []Straggler
 	light := w.light(origin)
 	for _, d := range w.own {
@@ -176,6 +185,7 @@ func (w *world) removal(c *change) []Removal {
 		took := min(done, connected.to).Sub(start)
 		r.Light = max(r.Light, light[d.Site])
 		r.reach(d.Site, took)
+		w.trace(&r, c, d, connected, took, light[d.Site], phases)
 		all = append(all, Straggler{Device: d.Name, Time: took})
 		if r.Each = append(r.Each, took); took >= r.Time {
 			r.Time, r.Last = took, d.Name

@@ -26,7 +26,9 @@ func (v *Verdict) add(o Verdict) {
 
 // add leaves alone what machine 0 works out from the events that all machines give it: loads, peaks, effort and most of each window.
 func (f *Figures) add(o *Figures) {
-	f.Start = Start{max(f.Start.LastDaemon, o.Start.LastDaemon), max(f.Start.LastLease, o.Start.LastLease), append(f.Start.Waits, o.Start.Waits...)}
+	f.Start.add(o.Start)
+	f.Phases.add(o.Phases)
+	f.Silences = longestOf(append(f.Silences, o.Silences...))
 	f.Joins, f.Fetches, f.CatchUps = append(f.Joins, o.Joins...), append(f.Fetches, o.Fetches...), append(f.CatchUps, o.CatchUps...)
 	f.Recoveries, f.Losses = append(f.Recoveries, o.Recoveries...), append(f.Losses, o.Losses...)
 	for name, times := range o.Commands {
@@ -55,7 +57,10 @@ func (r *Removal) add(o Removal) {
 	if o.Last != "" && o.Time >= r.Time {
 		r.Time, r.Last = o.Time, o.Last
 	}
-	r.Light, r.Rough = max(r.Light, o.Light), r.Rough || o.Rough
+	r.Light, r.Entry, r.Rough = max(r.Light, o.Light), max(r.Entry, o.Entry), r.Rough || o.Rough
+	for way, n := range o.Ways {
+		r.Ways[way] += n
+	}
 	r.Unfinished, r.Victims, r.Reached = r.Unfinished+o.Unfinished, r.Victims+o.Victims, r.Reached+o.Reached
 	r.Each, r.Stragglers = append(r.Each, o.Each...), lastOf(append(r.Stragglers, o.Stragglers...))
 	for site, took := range o.Sites {

@@ -46,6 +46,7 @@ var plentiful = map[record.Kind]bool{
 	record.Sent: true, record.Heard: true, record.Transferred: true,
 	record.Received: true, record.Barred: true, record.Saved: true, record.Accepted: true, record.Leased: true, record.Lapsed: true, record.CatchingUp: true,
 	record.Started: true, record.Sampled: true, record.Inspected: true, record.Loaded: true, record.Alive: true,
+	record.Ready: true, record.Burst: true,
 }
 
 // Outline shares memory with the machine's record, so write it out before the next step.

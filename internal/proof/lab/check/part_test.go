@@ -107,6 +107,7 @@ func essence(r Report) []string {
 		note("transfers", size, sorted(took))
 	}
 	note("start", r.Start.LastDaemon, r.Start.LastLease, sorted(r.Start.Waits))
+	note("phases", r.Phases, r.Silences, r.Start.Unleased)
 	note("changes", r.Adds, sorted(r.Joins), sorted(r.Fetches), r.CatchUps, r.Effort)
 	note("traffic", r.Probes, sorted(r.Losses), sorted(r.Recoveries), times(r.Overall))
 	note("the rest", r.Windows, r.Peaks, r.Loads, r.Notes, r.NotRun)

@@ -11,7 +11,7 @@ import (
 )
 
 // The report names so many of the last devices of each removal, and prints them for so many of the slowest.
-const maxStragglers, maxSlowest = 3, 3
+const maxStragglers, maxSlowest = 5, 3
 
 // A Straggler is one of the last devices to cut a key off.
 type Straggler struct {
@@ -19,6 +19,8 @@ type Straggler struct {
 	Time   time.Duration `json:"time"`
 	// Doing describes it at the deciding signature, and says what it announced until it was done.
 	Doing []string `json:"doing"`
+	// Why has its machine's load, its bursts of loss, and the order's route backwards.
+	Why []string `json:"why,omitzero"`
 }
 
 // stragglers keeps and describes the last of the devices that took part in a removal.
@@ -27,6 +29,10 @@ func (w *world) stragglers(all []Straggler, thief, origin *device, start record.
 	for i, s := range last {
 		d := w.byName[s.Device]
 		last[i].Doing = slices.Concat(w.condition(d, origin, start), w.siteTroubles(d, start), w.meanwhile(d, thief, period{start, start.Add(s.Time)}))
+		last[i].Why = w.why(d, period{start, start.Add(s.Time)})
+		for _, h := range w.route(d, thief) {
+			last[i].Why = append(last[i].Why, h.describe(start))
+		}
 	}
 	return last
 }
@@ -114,7 +120,7 @@ func (f Figures) writeSlowest(row row) {
 		if n := len(r.Each); n > 0 {
 			row("slowest: "+r.Device, "at %.3fs; of %d devices, half by %s and 99%% by %s", r.At.Seconds(), n, millis(r.Each[n/2]), millis(r.Each[n*99/100]))
 		}
-		for _, s := range r.Stragglers {
+		for _, s := range r.Stragglers[:min(len(r.Stragglers), maxSlowest)] {
 			row("  "+s.Device, "%s: %s", millis(s.Time), strings.Join(s.Doing, ", "))
 		}
 	}

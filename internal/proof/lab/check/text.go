@@ -62,8 +62,14 @@ func (r Report) String() string {
 	for _, note := range r.Notes {
 		fmt.Fprintf(table, "note\t\t%s\n", note)
 	}
-	fmt.Fprintln(table)
-	r.write(func(name, format string, args ...any) {
+	_ = table.Flush() // a strings.Builder never fails
+	return text.String() + "\n" + tabulate(r.write)
+}
+
+func tabulate(write func(row)) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	write(func(name, format string, args ...any) {
 		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
 	})
 	_ = table.Flush() // a strings.Builder never fails

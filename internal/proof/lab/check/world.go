@@ -16,8 +16,10 @@ type world struct {
 	// own holds the devices that are judged here. The events of the others are there only as far as they bear on those.
 	own []*device
 	// lead is true in the one world that also judges what concerns no device.
-	lead   bool
-	byName map[string]*device
+	lead          bool
+	byName, byKey map[string]*device
+	// struck holds the devices that some fault names.
+	struck []*device
 	network
 	changes []*change
 	// log is the part of the final log that the run added, and regimes what its changes made of the organisation.
@@ -32,7 +34,7 @@ type world struct {
 // A device is one daemon's part of the world.
 type device struct {
 	record.Device
-	own bool
+	own, struck bool
 	// events holds its own but probes, and the faults that took its disk.
 	events []*record.Event
 	// regimes holds when it may have gone by each of the world's.
@@ -89,7 +91,7 @@ func newWorld(r *record.Record, lead bool, owns func(name string) bool) *world {
 
 // sketch reads the faults, the commands and the log.
 func sketch(r *record.Record, lead bool, owns func(name string) bool) *world {
-	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, loose: map[string]record.Time{}}
+	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, byKey: map[string]*device{}, loose: map[string]record.Time{}}
 	for _, info := range r.Devices {
 		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}, probed: map[*device]bool{}}
 		if d.Joining {
@@ -98,7 +100,9 @@ func sketch(r *record.Record, lead bool, owns func(name string) bool) *world {
 		if d.own = owns(d.Name); d.own {
 			w.own = append(w.own, d)
 		}
-		w.devices, w.byName[d.Name] = append(w.devices, d), d
+		if w.devices, w.byName[d.Name] = append(w.devices, d), d; d.Key != "" {
+			w.byKey[d.Key] = d
+		}
 	}
 	for i := range r.Events {
 		w.take(&r.Events[i])
@@ -223,6 +227,9 @@ func (w *world) takeFault(e *record.Event) {
 		w.loosen(f.On[0], t)
 	}
 	for _, d := range w.named(f.On) {
+		if !d.struck {
+			d.struck, w.struck = true, append(w.struck, d)
+		}
 		switch f.Effect {
 		case record.Down:
 			d.down.open(t)

@@ -6,17 +6,14 @@ package device
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
 	"os"
-	"runtime/debug"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"qmesh/internal/base/store"
@@ -28,6 +25,8 @@ import (
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/shaper"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 	"qmesh/internal/proof/lab/wan"
@@ -41,6 +40,10 @@ type Config struct {
 	// Network is the directory of the emulated network, in which this is host number Host.
 	Network string
 	Host    int
+	// Uplink is the daemon's --uplink, if any.
+	Uplink shaper.Rate
+	// Spawned is when the runner started the process.
+	Spawned time.Time
 	// Hold is the longest that an event waits to be written.
 	Hold time.Duration
 	// Doomed holds keys to look for in what was on disk. The announcement that
@@ -82,6 +85,8 @@ type Device struct {
 	watch    stopwatch
 	daemon   *daemon.Daemon
 	traffic  *traffic
+	spawned  time.Time
+	leased   atomic.Bool
 }
 
 // A Pipe joins the two directions of the runner's connection to a device.
@@ -113,6 +118,7 @@ func (d *Device) Start(c Config, _ *None) error {
 		return err
 	}
 	d.recorder = &recorder{device: c.Name, journal: journal, hold: c.Hold}
+	d.spawned = c.Spawned
 	d.clock.set(c.Clock)
 	d.rogue.liar = liar.New(wire.Scope{Log: identity.Invitation.Log}, identity.Key())
 	d.rogue.self, d.rogue.tricks.recorder = identity.Key().Public(), d.recorder
@@ -139,7 +145,7 @@ func (d *Device) Start(c Config, _ *None) error {
 	d.daemon, err = daemon.Start(daemon.Config{
 		Dir:     c.State,
 		Listen:  wan.Listen,
-		Tunnel:  tunnel.Config{Userspace: true},
+		Tunnel:  tunnel.Config{Userspace: true, Uplink: shaper.Uplink{Rate: c.Uplink}},
 		Logger:  slog.New(slog.NewTextHandler(d.recorder, nil)),
 		Clock:   &d.clock,
 		Network: timedNetwork{network, &d.watch},
@@ -156,11 +162,17 @@ func (d *Device) Start(c Config, _ *None) error {
 	}
 	resumed.Saved = status.Saved
 	d.recorder.add(record.Event{At: began, Kind: record.Started, Sample: &resumed})
+	d.recorder.add(record.Event{At: record.Now(), Kind: record.Ready, Spent: d.spent()})
 	go d.exitOnFault()
 	if d.traffic, err = serveTraffic(d.daemon.Tunnel(), d.address, d.recorder); err != nil {
 		return err
 	}
 	return d.Set(c.Settings, nil)
+}
+
+func (d *Device) spent() *record.Spent {
+	running, runnable := proc.Scheduled(os.Getpid())
+	return &record.Spent{Age: time.Since(d.spawned), Running: running, Runnable: runnable}
 }
 
 // exitOnFault ends the process as `qmesh up` would.
@@ -186,6 +198,10 @@ func (d *Device) announce(e view.Event) {
 	}
 	if e.Kind == view.Barred {
 		d.watch.closed.Store(new(e.Time))
+		event.Arrival = d.watch.arrival(d.rogue.self, e.From, event.At)
+	}
+	if e.Kind == view.Leased && !d.leased.Swap(true) {
+		event.Spent = d.spent()
 	}
 	if e.Hash != (wire.Hash{}) {
 		event.Hash = e.Hash.String()
@@ -261,20 +277,12 @@ func (d *Device) Sample(q Query, sample *record.Sample) error {
 		Handshakes:   status.Counters.Handshakes,
 		ControlBytes: status.Counters.ControlBytesIn,
 		Verified:     status.Counters.EntriesVerified,
+		Orders:       d.rogue.orders.Load(),
 	}
 	if !q.Members {
 		return nil
 	}
-	defer debug.FreeOSMemory() // or a machine's daemons would each keep a list of 100,000 at once
-	members, err := d.daemon.Devices(context.Background())
-	digest := sha256.New()
-	err = errors.Join(err, json.NewEncoder(digest).Encode(members))
-	sample.Members = fmt.Sprintf("%x", digest.Sum(nil)[:12])
-	for _, member := range members {
-		if _, found := slices.BinarySearch(q.Among, member.Name); found {
-			sample.Present = append(sample.Present, member.Name)
-		}
-	}
+	err = ReadMembers(context.Background(), d.daemon, q.Among, sample)
 	if err == nil && (status.Waiting > 0 || status.Saved > status.Position) {
 		sample.Waiting, err = d.waiting()
 	}

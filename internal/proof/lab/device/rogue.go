@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
 	"qmesh/internal/core/replica/liar"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/daemon"
@@ -38,10 +39,12 @@ const (
 
 // A rogue stands between the replica and the world.
 type rogue struct {
-	self    wire.Key
-	liar    *liar.Liar
-	tricks  trickster
-	traced  atomic.Bool
+	self   wire.Key
+	liar   *liar.Liar
+	tricks trickster
+	traced atomic.Bool
+	// orders counts those received, copies included.
+	orders  atomic.Uint64
 	daemon  atomic.Pointer[daemon.Daemon]
 	conduct atomic.Pointer[Conduct]
 	// honest is the last view from before the device was stolen.
@@ -82,6 +85,9 @@ func (r *rogue) view(v *view.View) *view.View {
 }
 
 func (r *rogue) incoming(from wire.Key, body []byte) []byte {
+	if kind, _, _ := replica.Unframe(body); kind == replica.KindUrgent {
+		r.orders.Add(1)
+	}
 	conduct := r.conduct.Load()
 	if conduct.Flood > 0 && len(body) <= maxReplay {
 		r.mu.Lock()

@@ -1,24 +1,51 @@
 package device
 
 import (
+	"encoding/hex"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/record"
 )
 
 // A stopwatch times each order inside a real daemon, whose caches are as cold as in service.
-// It stands between the socket and the daemon, and does nothing until it is started.
+// It stands between the socket and the daemon, and keeps no laps until it is started.
 type stopwatch struct {
 	running atomic.Bool
 	// closed is when the gate closed to the datagram in hand, if it has.
 	closed atomic.Pointer[time.Time]
 
-	mu   sync.Mutex
-	laps []check.Lap
+	mu sync.Mutex
+	// inHand is the latest datagram of a removal, until the daemon has dealt with it.
+	inHand datagram
+	laps   []check.Lap
+}
+
+type datagram struct {
+	read       time.Time
+	wire, late time.Duration
+}
+
+// arrival says how the order came that a device has just obeyed.
+func (w *stopwatch) arrival(self, from wire.Key, closed record.Time) *record.Arrival {
+	w.mu.Lock()
+	d := w.inHand
+	w.mu.Unlock()
+	sender := hex.EncodeToString(from[:8])
+	switch {
+	case from == wire.Key{}:
+		return &record.Arrival{Way: record.ByEntry}
+	case from == self:
+		return &record.Arrival{Way: record.BySigning}
+	case d.read.IsZero():
+		return &record.Arrival{Way: record.ByLink, From: sender}
+	}
+	return &record.Arrival{Way: record.ByDatagram, From: sender, Wire: d.wire, Late: d.late, Gate: max(0, closed.Sub(record.Time(d.read.UnixNano())))}
 }
 
 type timedNetwork struct {
@@ -44,6 +71,18 @@ type timedReceiver struct {
 	transport.Receiver
 	transport.Batcher
 	*stopwatch
+}
+
+func (r timedReceiver) ReceiveTimed(data []byte, from netip.AddrPort, onWire, late time.Duration) {
+	r.hold(datagram{time.Now(), onWire, late})
+	r.Receive(data, len(data), from)
+	r.hold(datagram{})
+}
+
+func (w *stopwatch) hold(d datagram) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.inHand = d
 }
 
 func (r timedReceiver) Receive(data []byte, segment int, from netip.AddrPort) {

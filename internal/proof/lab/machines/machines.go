@@ -37,6 +37,9 @@ const (
 	Done                    // it needs nothing more from the others
 )
 
+// A Count says how many daemons have come how far.
+type Count struct{ Started, Leased int }
+
 // A beat is the one kind of datagram.
 type beat struct {
 	_ struct{} `cbor:",toarray"`
@@ -44,6 +47,7 @@ type beat struct {
 	Run   wire.Hash
 	From  int
 	Phase Phase
+	Count Count
 	// Sent is on the sender's clock, as is Zero, the start of the scenario's time once machine 0 has set it.
 	Sent, Zero record.Time
 	// Echo is the Sent of the beat that this one answers.
@@ -79,6 +83,7 @@ type Group struct {
 
 type peer struct {
 	phase   Phase
+	count   Count
 	heard   record.Time
 	audible bool
 }
@@ -114,7 +119,7 @@ func (g *Group) Close() error {
 }
 
 func (g *Group) send(to int, echo record.Time) {
-	b := beat{Run: g.Run, From: g.Index, Phase: g.peers[g.Index].phase, Sent: record.Now(), Zero: g.zero, Echo: echo}
+	b := beat{Run: g.Run, From: g.Index, Phase: g.peers[g.Index].phase, Count: g.peers[g.Index].count, Sent: record.Now(), Zero: g.zero, Echo: echo}
 	_, _ = g.conn.WriteToUDPAddrPort(wire.Encode(b), g.Machines[to]) // a loss is what heartbeats are for
 }
 
@@ -173,7 +178,7 @@ func (g *Group) hear(b beat, now record.Time) {
 	if !p.audible {
 		g.noteCut(record.Healed, b.From, now)
 	}
-	*p = peer{phase: max(p.phase, b.Phase), heard: now, audible: true}
+	*p = peer{phase: max(p.phase, b.Phase), count: b.Count, heard: now, audible: true}
 	switch {
 	case g.Index == 0 && b.Echo == 0:
 		g.send(b.From, b.Sent)
@@ -190,6 +195,17 @@ func (g *Group) Enter(phase Phase) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.peers[g.Index].phase = phase
+}
+
+// Count tells the others this machine's count, and returns the sum of all.
+func (g *Group) Count(own Count) (sum Count) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.peers[g.Index].count = own
+	for _, p := range g.peers {
+		sum = Count{sum.Started + p.count.Started, sum.Leased + p.count.Leased}
+	}
+	return sum
 }
 
 // Await waits until the given machines, or else all, have reached a phase.

@@ -43,6 +43,21 @@ func Time(pid int) (time.Duration, error) {
 	return time.Duration(used.Nano()), err
 }
 
+// Scheduled returns how long a process's threads have run, and how long they have been ready to and waited for a core.
+func Scheduled(pid int) (running, runnable time.Duration) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // one that has ended has none
+	for _, thread := range threads {
+		var ran, waited time.Duration
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/schedstat", pid, thread.Name()))
+		_, _ = fmt.Sscan(string(text), &ran, &waited)
+		running, runnable = running+ran, runnable+waited
+	}
+	return running, runnable
+}
+
+// Written returns the bytes that a process has sent to disks.
+func Written(pid int) uint64 { return size(pid, "io", "write_bytes") >> 10 }
+
 // StartAsService gives a process some cores, and the TimerSlackNSec of packaging/deb/qmesh.service. It inherits both from this thread.
 func StartAsService(cmd *exec.Cmd, cores []int) error {
 	runtime.LockOSThread()

@@ -74,6 +74,7 @@ type Device struct {
 	Name     string   `json:"name"`
 	Site     string   `json:"site"`
 	Networks []string `json:"networks"`
+	Role     Role     `json:"role,omitzero"`
 	Machine  int      `json:"machine,omitzero"`
 	Voucher  bool     `json:"voucher,omitzero"`
 	Joining  bool     `json:"joining,omitzero"`
@@ -93,7 +94,7 @@ type Kind string
 // What a daemon announces.
 const (
 	Received    Kind = "received"
-	Barred      Kind = "barred"   // Peer
+	Barred      Kind = "barred"   // Peer, Arrival
 	Saved       Kind = "saved"    // Position and Hash, or for an order Peer
 	Accepted    Kind = "accepted" // Position, Hash
 	Frozen      Kind = "frozen"
@@ -102,7 +103,7 @@ const (
 	Released    Kind = "released"    // Peer
 	Lapsed      Kind = "lapsed"
 	CatchingUp  Kind = "catching-up" // Position
-	Leased      Kind = "leased"
+	Leased      Kind = "leased"      // Spent, the first time
 )
 
 // What clients see.
@@ -124,6 +125,7 @@ const (
 	Began     Kind = "began"     // every daemon is up, and the scenario's time starts
 	Ended     Kind = "ended"     // traffic has stopped
 	Started   Kind = "started"   // Sample: a daemon's process serves
+	Ready     Kind = "ready"     // Spent: a daemon has loaded its state and is on the network
 	Crashed   Kind = "crashed"   // Text: a daemon's process ended by itself
 	Unstarted Kind = "unstarted" // Text: a daemon would not start
 	Faulted   Kind = "fault"     // Fault
@@ -134,6 +136,7 @@ const (
 	Budgeted  Kind = "budgeted"  // Text, Bytes: the most that may cross an uplink from the sample with that label to the next
 	Deadline  Kind = "deadline"  // Text, Span: the cut-off of that device may take as long as the span Lasted
 	Blackout  Kind = "blackout"  // Text, Span: that site's uplink lost everything, for as long as the span Lasted
+	Burst     Kind = "burst"     // as Blackout, but of any length, and it excuses nothing
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"
@@ -172,13 +175,8 @@ type Event struct {
 	Fault    *Fault              `json:"fault,omitzero"`
 	Offset   *Offset             `json:"offset,omitzero"`
 	Load     *Load               `json:"load,omitzero"`
-}
-
-// A Load is the part of a machine's cores, and of its memory, that is in use.
-type Load struct {
-	Machine int     `json:"machine,omitzero"`
-	Cores   float64 `json:"cores"`
-	Memory  float64 `json:"memory"`
+	Arrival  *Arrival            `json:"arrival,omitzero"`
+	Spent    *Spent              `json:"spent,omitzero"`
 }
 
 // A Span is a run of probes with consecutive numbers, all sent or all heard.
@@ -249,6 +247,7 @@ type Sample struct {
 	Handshakes   uint64 `json:"handshakes,omitzero"`
 	ControlBytes uint64 `json:"control_bytes,omitzero"` // received
 	Verified     uint64 `json:"verified,omitzero"`      // entries
+	Orders       uint64 `json:"orders,omitzero"`        // received, copies included
 	// These count IP bytes, both ways, from the start of the run.
 	Bytes       uint64 `json:"bytes,omitzero"`
 	UplinkBytes uint64 `json:"uplink_bytes,omitzero"` // of the whole site

@@ -54,6 +54,17 @@ func (d *Device) Shares(o *Device) bool {
 // IsHub reports whether a device is a voucher that anyone can reach.
 func (p *Plan) IsHub(d *Device) bool { return d.Voucher && p.Sites[d.Site].Uplink.Open() }
 
+// DeclaredKbit returns a device's --uplink, or 0 if it has none.
+func (p *Plan) DeclaredKbit(d *Device) int {
+	if u := p.Sites[d.Site].Uplink; p.DeclaredUplinks && p.IsHub(d) {
+		return cmp.Or(u.KbitUp, u.Kbit)
+	}
+	return 0
+}
+
+// IsDesk reports whether admins sign at a device by default.
+func (p *Plan) IsDesk(d *Device) bool { return slices.Contains(p.desks, d.Name) }
+
 // Device returns the device of that name, or nil.
 func (p *Plan) Device(name string) *Device {
 	if i, ok := p.index[name]; ok {

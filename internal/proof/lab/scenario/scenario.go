@@ -51,6 +51,8 @@ type Scenario struct {
 	ColdStart bool `yaml:"cold_start"`
 	// UnlistedHubs leaves the hubs out of the log, so that they are known only by their own records.
 	UnlistedHubs bool `yaml:"unlisted_hubs"`
+	// DeclaredUplinks starts each hub with its site's rate as --uplink, and lists it with the weight that follows from that.
+	DeclaredUplinks bool `yaml:"declared_uplinks"`
 
 	Traffic []Traffic `yaml:"traffic"`
 	Steps   []Step    `yaml:"steps"`

@@ -110,6 +110,13 @@ type packet struct {
 	from, to netip.AddrPort
 	data     []byte
 	due      time.Time
+	// wire is its emulated delay so far, and unread how long it lay in the real socket.
+	wire, unread time.Duration
+}
+
+// A Timer is a Receiver that also takes how long a removal's packet spent on the emulated wire, and how long past that it waited to be read.
+type Timer interface {
+	ReceiveTimed(data []byte, from netip.AddrPort, wire, late time.Duration)
 }
 
 type socket struct {
@@ -126,6 +133,8 @@ type lane struct {
 	// waiting holds the packets in flight to it, soonest first.
 	waiting  []packet
 	deadline time.Time
+	// unread is how long the datagram in hand lay in the real socket.
+	unread time.Duration
 }
 
 func (s *socket) Port() uint16 { return s.port }
@@ -275,6 +284,9 @@ func (s *lane) serve(conn *udp.Conn, r transport.Receiver) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err == nil {
+			if s.removals {
+				s.unread = unreadFor(conn)
+			}
 			s.take(m.Data, r)
 		}
 		s.wakeAt(conn, s.release(r))
@@ -316,7 +328,7 @@ func (s *lane) take(buf []byte, r transport.Receiver) {
 		r.Moved()
 		return
 	}
-	pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:]}
+	pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:], unread: s.unread}
 	s.advance(pk, time.Duration(binary.BigEndian.Uint32(buf[headerSize-4:]))*time.Microsecond, r)
 }
 
@@ -339,7 +351,7 @@ func (s *lane) advance(pk packet, wait time.Duration, r transport.Receiver) {
 		if pk.due.IsZero() {
 			pk.data, pk.due = bytes.Clone(pk.data), time.Now()
 		}
-		pk.due = pk.due.Add(wait)
+		pk.due, pk.wire = pk.due.Add(wait), pk.wire+wait
 		i, _ := slices.BinarySearchFunc(s.waiting, pk.due, func(w packet, due time.Time) int { return cmp.Or(w.due.Compare(due), -1) })
 		s.waiting = slices.Insert(s.waiting, i, pk)
 		return
@@ -360,8 +372,22 @@ func (s *lane) advance(pk packet, wait time.Duration, r transport.Receiver) {
 	}
 	if ok && (pk.stage == broadcast || pk.to == netip.AddrPortFrom(own, s.port)) {
 		s.table.host(s.index).meter[in].Add(uint64(size))
-		if !s.removals || s.Admit(pk.data, len(pk.data), pk.from, r) {
+		if !s.removals {
 			r.Receive(pk.data, len(pk.data), pk.from)
+		} else if s.Admit(pk.data, len(pk.data), pk.from, r) {
+			pk.deliver(r)
 		}
+	}
+}
+
+func (pk *packet) deliver(r transport.Receiver) {
+	timer, timed := r.(Timer)
+	switch {
+	case !timed:
+		r.Receive(pk.data, len(pk.data), pk.from)
+	case pk.due.IsZero():
+		timer.ReceiveTimed(pk.data, pk.from, 0, pk.unread)
+	default:
+		timer.ReceiveTimed(pk.data, pk.from, pk.wire, pk.unread+time.Since(pk.due))
 	}
 }

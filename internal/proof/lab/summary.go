@@ -1,0 +1,124 @@
+package lab
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/record"
+)
+
+// SummaryDir takes the little of a machine's output that is worth fetching from each of hundreds.
+const SummaryDir = "summary"
+
+// The most bytes of a summary, of the end of one log in it, and the most slow devices whose logs it has.
+const maxSummary, maxLogEnd, maxSlowLogs = 220_000, 24 << 10, 8
+
+// summarise writes a machine's report, load and logs, and as many of its profiles as there is then room for.
+func summarise(o Options, own *record.Record, report *check.Report) error {
+	dir, room := filepath.Join(o.Dir, SummaryDir), maxSummary
+	err := os.MkdirAll(dir, 0o700)
+	add := func(name string, content []byte) {
+		if len(content) > 0 && len(content) <= room {
+			err, room = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o600)), room-len(content)
+		}
+	}
+	here := lists.Filter(own.Devices, func(d record.Device) bool { return d.Machine == o.Index })
+	if o.Index == 0 { // its report covers the whole run
+		room *= 2
+		add("report.txt", []byte(report.String()))
+		add("time.txt", []byte(report.Breakdown()))
+	} else {
+		add("report.txt.gz", packed(report.String()+"\n"+report.Breakdown()))
+	}
+	add("load.tsv.gz", packed(loadTable(own.Events)))
+	add("logs.txt.gz", packed(logDigest(o, here, report.SlowestFirst())))
+	for _, name := range profilesByWorth(o) {
+		content, _ := os.ReadFile(name) // a daemon that was killed leaves an empty one
+		add(filepath.Base(name), content)
+	}
+	return err
+}
+
+func packed(text string) []byte {
+	var file bytes.Buffer
+	packer := gzip.NewWriter(&file)
+	_, _ = packer.Write([]byte(text)) // a bytes.Buffer never fails
+	_ = packer.Close()
+	return file.Bytes()
+}
+
+// loadTable has a line for each second of the machine, and of each of its hubs and servers.
+func loadTable(events []record.Event) string {
+	var table strings.Builder
+	var zero record.Time
+	if i := slices.IndexFunc(events, func(e record.Event) bool { return e.Kind == record.Began }); i >= 0 {
+		zero = events[i].At
+	}
+	table.WriteString("second\tmachine\tbusy\tstolen\tdisk\tmemory\nsecond\tdevice\tcores\twaiting\tkbit\tMiB\n")
+	for _, e := range events {
+		if e.Load == nil {
+			continue
+		}
+		at := e.At.Sub(zero).Seconds()
+		fmt.Fprintf(&table, "%.1f\tmachine\t%.2f\t%.2f\t%.2f\t%.2f\n", at, e.Load.Cores, e.Load.Stolen, e.Load.Disk, e.Load.Memory)
+		for _, u := range e.Load.Roles {
+			if age := u.Age.Seconds(); u.Role == record.Hub || u.Role == record.Server {
+				fmt.Fprintf(&table, "%.1f\t%s\t%.2f\t%.2f\t%.0f\t%d\n", at, u.Device, u.Running.Seconds()/age, u.Runnable.Seconds()/age, float64(u.Sent)/125/age, u.Resident>>20)
+			}
+		}
+	}
+	return table.String()
+}
+
+// logDigest counts the messages of each role, and has the ends of the logs of the slowest devices and of the hubs.
+func logDigest(o Options, here []record.Device, slowest []string) string {
+	message := regexp.MustCompile(`level=\S+ msg=("[^"]{0,100}|\S+)`)
+	counts, ends := map[string]int{}, map[string][]byte{}
+	var hubs []string
+	for _, d := range here {
+		text, _ := os.ReadFile(filepath.Join(o.Dir, "devices", d.Name+".log")) // one that never ran has none
+		for _, found := range message.FindAll(text, -1) {
+			counts[fmt.Sprintf("%s %s", d.Role, found)]++
+		}
+		if ends[d.Name] = text[max(0, len(text)-maxLogEnd):]; d.Role == record.Hub {
+			hubs = append(hubs, d.Name)
+		}
+	}
+	var digest strings.Builder
+	for _, line := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&digest, "count\t%d\t%s\n", counts[line], line)
+	}
+	slowest = lists.Filter(slowest, func(name string) bool { return ends[name] != nil })
+	for _, name := range slices.Concat(slowest[:min(len(slowest), maxSlowLogs)], hubs[:min(len(hubs), 3)]) {
+		fmt.Fprintf(&digest, "\n== %s\n%s", name, ends[name])
+	}
+	return digest.String()
+}
+
+// profilesByWorth puts the roles in another order on each machine, so that the summaries of many have some of each.
+func profilesByWorth(o Options) []string {
+	names, _ := filepath.Glob(filepath.Join(o.Dir, profileDir, "*.pprof")) // the pattern is sound
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "."+firstSteps+".") })
+	order := [][]record.Role{
+		{record.Desk, record.Server, record.Hub, record.Laptop, record.Roamer, record.Gateway},
+		{record.Server, record.Hub, record.Gateway, record.Roamer, record.Laptop},
+		{record.Server, record.Laptop, record.Roamer, record.Gateway, record.Hub},
+	}[o.Index%3]
+	rank := func(name string) int {
+		role, _, _ := strings.Cut(filepath.Base(name), ".")
+		return slices.Index(order, record.Role(role))
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	return names
+}
