@@ -33,6 +33,9 @@ func Among[T comparable](items, set []T) []T {
 
 // Without returns the items that are not in set.
 func Without[T comparable](items, set []T) []T {
+	if len(set) == 0 && len(items) > 0 {
+		return slices.Clone(items)
+	}
 	isIn := in(set)
 	return Filter(items, func(item T) bool { return !isIn(item) })
 }

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -45,7 +47,12 @@ func (k Key) Matches(text string) bool {
 func (h Hash) Compare(o Hash) int { return bytes.Compare(h[:], o[:]) }
 
 // Compare orders keys bytewise.
-func (k Key) Compare(o Key) int { return bytes.Compare(k[:], o[:]) }
+func (k Key) Compare(o Key) int {
+	if a, b := binary.BigEndian.Uint64(k[:]), binary.BigEndian.Uint64(o[:]); a != b {
+		return cmp.Compare(a, b)
+	}
+	return bytes.Compare(k[:], o[:])
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

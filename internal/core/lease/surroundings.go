@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 )
@@ -77,9 +78,7 @@ func (k *Keeper) siteRelays() []wire.Key {
 	gateways := keep(around.Sources, func(v wire.Key) bool {
 		return k.facts.counts(v) && (around.isNearby(v) || k.shares(v))
 	})
-	standbys := keep(k.facts.Roster.Authority().Vouchers, func(v wire.Key) bool {
-		return around.isNearby(v) && !k.facts.Barred(v) && k.shares(v)
-	})
+	standbys := keep(common(k.facts.Roster.Authority().Vouchers, around.Nearby), func(v wire.Key) bool { return !k.facts.Barred(v) && k.shares(v) })
 	if last := k.holder.bringer; k.holder.failures() > 1 && around.isNearby(last) && k.plain(last) && last != k.self {
 		standbys = union(standbys, []wire.Key{last})
 	}
@@ -141,6 +140,14 @@ func (k *Keeper) shares(key wire.Key) bool {
 func has(sorted []wire.Key, key wire.Key) bool {
 	_, ok := slices.BinarySearchFunc(sorted, key, wire.Key.Compare)
 	return ok
+}
+
+// common returns the keys that are in both of two sorted lists.
+func common(a, b []wire.Key) []wire.Key {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return lists.Filter(a, func(key wire.Key) bool { return has(b, key) })
 }
 
 // keep returns the keys that pass a test, in a new slice.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sort"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -63,7 +64,7 @@ func (r *Roster) Hub(key wire.Key) (Hub, bool) {
 }
 
 func findHub(sorted []Hub, key wire.Key) (int, bool) {
-	return slices.BinarySearchFunc(sorted, key, func(h Hub, key wire.Key) int { return h.Key.Compare(key) })
+	return sort.Find(len(sorted), func(i int) int { return key.Compare(sorted[i].Key) })
 }
 
 // HubKeys returns the keys of some hubs.

@@ -7,8 +7,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// A Sample follows which of some keys are members, such as those on a LAN. While the
-// keys stay the same it takes time only for what has changed, and for the Others.
+// A Sample follows which of some keys are members, such as those on a LAN.
+// It asks the roster only about what has changed, and about the Others.
 type Sample struct {
 	// Members and Others divide the keys, in order. Update replaces them, and never changes them.
 	Members, Others []wire.Key
@@ -19,13 +19,20 @@ type Sample struct {
 
 // Update keeps some sorted keys, and reports whether it has had to divide them again.
 func (s *Sample) Update(v *View, keys []wire.Key) bool {
-	stale := s.roster == nil || !slices.Equal(keys, s.keys) || s.outdated(v)
+	checked, outdated := s.Members, s.roster == nil || s.outdated(v)
+	if outdated {
+		checked = nil
+	}
+	stale := outdated || !slices.Equal(keys, s.keys)
 	if s.keys, s.roster = keys, v.Roster; !stale {
 		return false
 	}
 	s.Others = nil
 	for _, key := range keys {
-		if !v.has(key) {
+		for len(checked) > 0 && checked[0].Compare(key) < 0 {
+			checked = checked[1:]
+		}
+		if member := len(checked) > 0 && checked[0] == key || v.has(key); !member {
 			s.Others = append(s.Others, key)
 		}
 	}

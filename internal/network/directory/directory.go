@@ -150,6 +150,7 @@ type Directory struct {
 	open map[wire.Key]bool
 	// hinted lists the devices that have hints, and reachable caches Reachable unless it is nil.
 	hinted, reachable []wire.Key
+	hubs              rankedHubs
 	names             map[string]*resolution
 	twins             map[wire.Key]time.Duration
 
@@ -297,7 +298,7 @@ func (d *Directory) Reachable() []wire.Key {
 	case d.alone():
 		d.reachable = append([]wire.Key{}, lists.Filter(d.hinted, d.Open)...)
 	default:
-		others := lists.Filter(d.OpenOrSelf(), func(key wire.Key) bool { return key != d.cfg.Key && d.roster.Authority().IsVoucher(key) })
+		others := lists.Filter(d.openOrSelf(), func(key wire.Key) bool { return key != d.cfg.Key && d.roster.Authority().IsVoucher(key) })
 		d.reachable = append([]wire.Key{}, d.Rank(d.cfg.Key, others)...)
 	}
 	return d.reachable
@@ -308,8 +309,31 @@ func (d *Directory) Rank(device wire.Key, hubs []wire.Key) []wire.Key {
 	return Ranking{d.view.Roster, d.Uplinks()}.For(device, hubs)
 }
 
-// OpenOrSelf lists, in key order, this device and those that are Open.
-func (d *Directory) OpenOrSelf() []wire.Key {
+// Hubs lists the unbarred vouchers that are open, as this device ranks them. open says whether it is itself. The caller must not change the list.
+func (d *Directory) Hubs(open bool) []wire.Key {
+	h, rates := &d.hubs, d.Uplinks()
+	same := h.view == d.view && h.self == open && maps.Equal(h.open, d.open)
+	if same && maps.Equal(h.rates, rates) {
+		return h.keys
+	}
+	keys := lists.Filter(d.openOrSelf(), func(key wire.Key) bool {
+		return d.view.Roster.Authority().IsVoucher(key) && !d.view.IsBarred(key) && (key != d.cfg.Key || open)
+	})
+	*h = rankedHubs{d.Rank(d.cfg.Key, keys), d.view, open, maps.Clone(d.open), rates}
+	return h.keys
+}
+
+// rankedHubs is the last result of Hubs, and all that it came from. Each new neighbour on the LAN leads to a call.
+type rankedHubs struct {
+	keys  []wire.Key
+	view  *view.View
+	self  bool
+	open  map[wire.Key]bool
+	rates map[wire.Key]Kbits
+}
+
+// openOrSelf lists, in key order, this device and those that are Open.
+func (d *Directory) openOrSelf() []wire.Key {
 	return lists.SortedSet(slices.AppendSeq(append(roster.HubKeys(d.view.Roster.Hubs()), d.cfg.Key), maps.Keys(d.open)))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/network/packet"
 )
 
@@ -25,7 +26,11 @@ func (d *Directory) wasHub(key wire.Key) bool {
 
 // FormerHubs is Surroundings.FormerHubs.
 func (d *Directory) FormerHubs() []wire.Key {
-	return lists.Filter(d.OpenOrSelf(), func(key wire.Key) bool { return key != d.cfg.Key && d.wasHub(key) })
+	keys := slices.Collect(maps.Keys(d.open))
+	if all := d.view.Roster.Hubs(); len(d.listed) < len(all) {
+		keys = append(keys, roster.HubKeys(all)...)
+	}
+	return lists.SortedSet(lists.Filter(keys, func(key wire.Key) bool { return key != d.cfg.Key && d.wasHub(key) }))
 }
 
 // Unrecorded is Surroundings.Unrecorded.

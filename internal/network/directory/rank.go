@@ -34,8 +34,12 @@ func (r Ranking) Widest(hubs []wire.Key) []wire.Key {
 }
 
 func (r Ranking) split(hubs []wire.Key) (listed []roster.Hub, rest []wire.Key) {
+	all := r.Roster.Hubs()
+	listed = make([]roster.Hub, 0, min(len(hubs), len(all)))
 	for _, key := range hubs {
-		if hub, ok := r.Roster.Hub(key); ok {
+		if next := len(listed); next < len(all) && all[next].Key == key { // as when they are all there, and sorted
+			listed = append(listed, all[next])
+		} else if hub, ok := r.Roster.Hub(key); ok {
 			listed = append(listed, hub)
 		} else {
 			rest = append(rest, key)

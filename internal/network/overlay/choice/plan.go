@@ -1,11 +1,13 @@
 package choice
 
 import (
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/overlay/place"
@@ -14,9 +16,10 @@ import (
 // A plan ranks the candidates. It depends on the view and the surroundings, and not on who answers.
 type plan struct {
 	isFull func(*peers.Peer) bool
-	// order holds the hubs off site, in the order in which the site links to them. It follows from seed.
-	order []wire.Key
-	seed  wire.Key
+	// order holds the hubs off site, in the order in which the site links to them. It follows from ranked, and that from seed and rates.
+	order, ranked []wire.Key
+	seed          wire.Key
+	rates         map[wire.Key]directory.Kbits
 	// upper is the start of Site.Lower that lies in the tiers above tier, which is the one that this device's key gives it.
 	upper []wire.Key
 	tier  int
@@ -28,10 +31,16 @@ type plan struct {
 }
 
 func (p *plan) update(k picker, list *hubs.List) {
+	seed, gateways := p.seed, k.place.Gateways
 	if p.siteChanged(k) { // planning it takes time for each neighbour
 		p.planSite(k)
 	}
-	p.order = p.roomyFirst(k, k.ranked(p.seed, lists.Without(list.Update(), k.place.Gateways)))
+	reseeded := seed != p.seed || !slices.Equal(gateways, k.place.Gateways)
+	if rates := k.ev.Around.Uplinks; list.Update() || reseeded || !maps.Equal(rates, p.rates) { // and ranking them for each hub
+		offSite := peers.Keys(list.Others(), func(hub *peers.Peer) bool { return !slices.Contains(k.place.Gateways, hub.Key) })
+		p.ranked, p.rates = k.ranked(p.seed, offSite), rates
+	}
+	p.order = p.roomyFirst(k, p.ranked)
 }
 
 func (p *plan) siteChanged(k picker) bool {
@@ -81,5 +90,8 @@ func (p *plan) rankLower(k picker, lower []wire.Key) []wire.Key {
 func (p *plan) roomyFirst(k picker, order []wire.Key) []wire.Key {
 	first := order[:min(len(order), 4*k.ev.M())]
 	full := lists.Filter(first, func(key wire.Key) bool { return p.isFull(k.peers.Get(key)) })
+	if len(full) == 0 {
+		return order
+	}
 	return slices.Concat(lists.Without(first, full), full, order[len(first):])
 }

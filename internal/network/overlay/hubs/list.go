@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
 	"qmesh/internal/network/overlay/peers"
@@ -22,6 +23,9 @@ type List struct {
 	all    map[wire.Key]bool
 	self   bool
 	others []*peers.Peer
+	// view and around are what they were found from.
+	view   *view.View
+	around []wire.Key
 }
 
 // NewList returns an empty list.
@@ -29,9 +33,13 @@ func NewList(ev *event.Context, table *peers.Table, contacts []wire.Key) *List {
 	return &List{ev: ev, peers: table, contacts: contacts}
 }
 
-// Update follows a change of view or of surroundings, and returns the hubs. They may include this device.
-func (l *List) Update() []wire.Key {
+// Update follows a change of view or of surroundings, and reports whether the hubs may have changed.
+func (l *List) Update() (changed bool) {
 	v := l.ev.View
+	if v == l.view && slices.Equal(l.ev.Around.Hubs, l.around) {
+		return false
+	}
+	l.view, l.around = v, l.ev.Around.Hubs
 	keys := lists.Filter(l.ev.Around.Hubs, v.IsVoucher)
 	switch {
 	case !l.ev.Member():
@@ -41,7 +49,7 @@ func (l *List) Update() []wire.Key {
 	}
 	l.all, l.others = lists.Set(keys), lists.Map(l.ev.Usable(keys), l.peers.Get)
 	l.self = l.all[v.Self]
-	return keys
+	return true
 }
 
 // Has reports whether a key is a hub's.

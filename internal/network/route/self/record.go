@@ -137,9 +137,7 @@ func (r *Record) findOwnWayOut() bool {
 // a dead hub all look in different places. But the first that has a TCP endpoint leads, in case this network passes nothing else.
 func (r *Record) Hubs() []wire.Key {
 	ev := r.ev
-	hubs := ev.Dir.Rank(ev.Key, lists.Filter(ev.Dir.OpenOrSelf(), func(key wire.Key) bool {
-		return ev.View.Roster.Authority().IsVoucher(key) && !ev.View.IsBarred(key) && (key != ev.Key || r.address.IsOpen())
-	}))
+	hubs := ev.Dir.Hubs(r.address.IsOpen())
 	if i := slices.IndexFunc(hubs, func(key wire.Key) bool { return directory.OffersTCP(ev.Dir.Endpoints(key)) }); i > 0 {
 		return slices.Concat(hubs[i:i+1], hubs[:i], hubs[i+1:])
 	}
