@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/proof/edit"
 	"qmesh/internal/proof/lab/swarm/lockstep"
 )
@@ -48,6 +49,24 @@ var kernelStamps = []edit.Edit{
 	{File: "network/udp/lockstep.go", New: "package udp\nimport \"qmesh/internal/proof/lab/swarm/lockstep\"\nvar sinceStamp = lockstep.Since\n"},
 }
 
+// shortcuts gives package links the stand-in for quic-go.
+var shortcuts = lists.Map([]string{"link", "mesh", "serve", "tls"}, func(name string) edit.Edit {
+	return edit.Edit{File: "network/links/" + name + ".go", Old: `"github.com/quic-go/quic-go"`, New: `quic "qmesh/internal/proof/lab/swarm/shortcut"`}
+})
+
+// forPacks fits Go's runtime to thousands of devices that take turns. A whole daemon keeps the usual one.
+func forPacks(runtime string) []edit.Edit {
+	const checkTimers = "(rnow, pollUntil int64, ran bool) {"
+	return []edit.Edit{
+		// No device finds anything of its own in the processor's caches, so the heap goes on huge pages.
+		{File: runtime + "/mem_linux.go", Old: "if debug.disablethp != 0 {\n\t\tsysNoHugePageOS(v, n)", New: "if Packed {\n\t\tsysHugePageOS(v, n)"},
+		// A timer that is brought forward causes a pass over all the others. So timers wait until there is no other work.
+		{File: runtime + "/time.go", Old: checkTimers, New: checkTimers + "\nif Packed && !runqempty(getg().m.p.ptr()) {\nreturn now, 0, false\n}"},
+		{File: runtime + "/packed.go", New: "package runtime\nvar Packed bool\n"},
+		{File: "proof/lab/swarm/worker/packed.go", New: "package main\nimport \"runtime\"\nfunc init() { packed = &runtime.Packed }\n"},
+	}
+}
+
 // overlay writes the edits that a worker is built with. It needs the go command, and this module as the working directory.
 func overlay(ctx context.Context, dir string) (file string, err error) {
 	out, err := goCommand(ctx, "list", "-f", "{{.Dir}}", "runtime", "qmesh/internal/proof/edit")
@@ -55,7 +74,7 @@ func overlay(ctx context.Context, dir string) (file string, err error) {
 		return "", err
 	}
 	runtime, own, _ := strings.Cut(strings.TrimSpace(out), "\n")
-	return edit.Overlay(dir, filepath.Join(own, "../.."), slices.Concat(lockstep.Edits(runtime), kernelStamps, sharedSteps))
+	return edit.Overlay(dir, filepath.Join(own, "../.."), slices.Concat(lockstep.Edits(runtime), forPacks(runtime), kernelStamps, sharedSteps, shortcuts))
 }
 
 // build makes a program, in dir, that follows the lockstep clock.

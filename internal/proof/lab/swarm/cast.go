@@ -50,12 +50,16 @@ func newCast(plan *scenario.Plan, cores int) (*cast, error) {
 			busy[name] = true
 		}
 	}
+	parted := parted(plan)
 	var whole, pieces [][]board.Device
 	random, site := rand.New(rand.NewPCG(plan.Seed, 1)), -1
 	for i := range plan.Devices {
 		d := &plan.Devices[i]
-		role := board.Device{Name: d.Name, Index: i, Voucher: d.Voucher, Busy: busy[d.Name], Outages: c.down[i]}
+		role := board.Device{Name: d.Name, Index: i, Voucher: d.Voucher, Busy: busy[d.Name], Kbit: plan.DeclaredKbit(d), Outages: c.down[i]}
 		role.Start = lockstep.Epoch + time.Duration(random.Int64N(int64(startSpread)))
+		if !parted[d.Name] {
+			role.LAN = d.Site + 1
+		}
 		switch {
 		case plan.IsHub(d) || hasOwnProcessor(d) || len(paused[i]) > 0:
 			whole = append(whole, []board.Device{role})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/proof/lab/scenario"
 	"qmesh/internal/proof/lab/swarm/board"
 )
@@ -49,6 +50,17 @@ func outages(plan *scenario.Plan, faults ...fault) [][]board.Outage {
 		end(slices.Collect(maps.Keys(since)), board.Forever)
 	}
 	return all
+}
+
+// parted returns the devices that some step may part from their neighbours on the LAN.
+func parted(plan *scenario.Plan) map[string]bool {
+	var names []string
+	for _, s := range plan.Steps {
+		if slices.Contains([]scenario.Verb{scenario.Kill, scenario.Partition, scenario.Move}, s.Do) {
+			names = append(names, s.On...)
+		}
+	}
+	return lists.Set(names)
 }
 
 // playable accepts a thief's steps, though there is no tunnel for it to send through.

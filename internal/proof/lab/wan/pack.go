@@ -101,7 +101,14 @@ type packedHost struct {
 	pack *Pack
 }
 
-func (packedHost) ListenTCP(netip.AddrPort) (net.Listener, error) { return nil, errors.ErrUnsupported }
+func (packedHost) ListenTCP(netip.AddrPort) (net.Listener, error) { return make(deaf), nil }
+
+// A deaf listener gets no connection.
+type deaf chan struct{}
+
+func (d deaf) Accept() (net.Conn, error) { <-d; return nil, net.ErrClosed }
+func (d deaf) Close() error              { close(d); return nil }
+func (deaf) Addr() net.Addr              { return nil }
 
 func (h packedHost) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	s := &packedSocket{pack: h.pack}

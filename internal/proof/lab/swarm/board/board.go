@@ -108,9 +108,13 @@ type Device struct {
 	Busy bool
 	// Start is when it first starts.
 	Start time.Duration
+	// Kbit is the uplink that a hub declares, or 0.
+	Kbit int
 	// Only a packed device has the rest.
 	Invitation store.Invitation
 	Outages    []Outage
+	// LAN numbers its site from 1. It is 0 if some step may part the device from its neighbours.
+	LAN int
 }
 
 // An Outage counts from Began. Until is Forever if it has no end.

@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/swarm/board"
+	"qmesh/internal/proof/lab/swarm/shortcut"
 	"qmesh/internal/proof/lab/wan"
 )
 
@@ -84,6 +85,7 @@ func (d *device) start() {
 	}
 	l.mux, err = transport.Open(port)
 	check(err)
+	shortcut.Pack(transport.Addr(key.Public()), d.LAN)
 	l.mesh, err = links.New(links.Config{
 		Key: key, Log: p.Log, Port: l.mux, View: l.view.Load, Contacts: contacts, Packets: d.carried, Handler: l, Logger: discard,
 	})

@@ -30,8 +30,12 @@ type pack struct {
 	room        uint64
 }
 
+// packed turns on the edits that package swarm makes to the runtime for packs.
+var packed = new(bool)
+
 // runPack runs the part's devices, and posts how well it keeps up until the process is killed.
 func (w *worker) runPack() {
+	*packed = true
 	p := &pack{worker: w}
 	p.scope = wire.Scope{Log: w.Log, Scheme: p.verify}
 	images := map[bool]*image{false: loadImage(w.DeviceDisk), true: loadImage(w.VoucherDisk)}

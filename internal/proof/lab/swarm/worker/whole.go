@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/shaper"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/wan"
 )
@@ -23,7 +24,8 @@ func (w *worker) runWhole() {
 	w.follow(func() {})
 	time.Sleep(d.Start - w.now())
 	running, err := daemon.Start(daemon.Config{
-		Dir: w.State, Listen: wan.Listen, Tunnel: tunnel.Config{Userspace: true}, Network: network, Clock: boardClock{},
+		Dir: w.State, Listen: wan.Listen, Network: network, Clock: boardClock{},
+		Tunnel: tunnel.Config{Userspace: true, Uplink: shaper.Uplink{Rate: shaper.Rate(d.Kbit) * shaper.Kbit}},
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		Tamper: daemon.Tamper{View: func(v *view.View) *view.View {
 			w.see(d, v)
