@@ -77,21 +77,29 @@ func opensAny(r *roster.Roster, from, to End) bool {
 	return ok
 }
 
-func findGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool) (Grant, bool) {
+func findGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool) (first Grant, found bool) {
+	eachGrant(r, from, to, wanted, func(g Grant) bool {
+		first, found = g, true
+		return false
+	})
+	return first, found
+}
+
+func eachGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool, yield func(Grant) bool) {
 	for _, name := range to.Member.Networks {
 		network, _ := r.Network(name)
 		// Anyone can plug into a routed subnet, so only a rule lets its machines open a flow.
-		if network.Open() && from.Member.In(name) && !from.Routed() {
-			return Grant{Network: name}, true
+		if network.Open() && from.Member.In(name) && !from.Routed() && !yield(Grant{Network: name}) {
+			return
 		}
 		for i := range network.Rules {
 			rule := &network.Rules[i]
-			if wanted(rule) && selects(&rule.From, name, from) && selects(&rule.To, name, to) && rule.Spans(from.Member) {
-				return Grant{Network: name, Rule: i + 1, Timed: rule.Timed()}, true
+			matches := wanted(rule) && selects(&rule.From, name, from) && selects(&rule.To, name, to) && rule.Spans(from.Member)
+			if matches && !yield(Grant{Network: name, Rule: i + 1, Timed: rule.Timed()}) {
+				return
 			}
 		}
 	}
-	return Grant{}, false
 }
 
 func serves(rule *roster.Rule, s Service) bool {

@@ -62,8 +62,8 @@ func (d *draft) keepPlace(place Place) {
 	all := slices.DeleteFunc(slices.Clone(d.settings.Places), func(p *Place) bool { return p.Key == place.Key })
 	alike, room := func(*Place) bool { return true }, MaxPlaces
 	if d.mergesExactly() {
-		alike = func(p *Place) bool { return p.hasHeir() == place.hasHeir() }
-		if place.hasHeir() {
+		inherited := place.hasHeir()
+		if alike = func(p *Place) bool { return p.hasHeir() == inherited }; inherited {
 			room = maxSuccessions
 		}
 	}
@@ -76,7 +76,7 @@ func (d *draft) keepPlace(place Place) {
 	d.settings.Places = all
 }
 
-func (p *Place) hasHeir() bool { return cmp.Or(p.Promoted, p.Successor) != wire.Key{} }
+func (p *Place) hasHeir() bool { return p.Promoted != wire.Key{} || p.Successor != wire.Key{} }
 
 // editPlace lets a change that was concurrent with a removal count for the replacement.
 func (d *draft) editPlace(e MemberEdit) {

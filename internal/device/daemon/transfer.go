@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
+	"qmesh/internal/core/access"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
@@ -42,6 +43,9 @@ func (d *Daemon) Stream(ctx context.Context, what api.What, take func(io.Reader,
 func (d *Daemon) export(what api.What) ([]byte, error) {
 	if what == api.Notes {
 		return account.Export(d.db)
+	}
+	if what == api.Present {
+		return access.Snapshot(d.id.Invitation.Log, d.View(), d.cfg.Clock.Now()), nil
 	}
 	if what == api.RuleEdits {
 		return d.exportRuleEdits()

@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
+	"qmesh/internal/people/audit"
 )
 
 func (a *app) orderCommand() *cobra.Command {
@@ -177,7 +178,7 @@ func withDecision(l *chain.Ledger, judges *chain.Mandate, logged chain.Order, d 
 
 // loggedOrder returns the signatures that removed a key which the log holds.
 func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire.Key) ([]chain.Order, error) {
-	notes, err := loadNotes(ctx, svc)
+	notes, err := audit.Notes(ctx, svc)
 	if err != nil {
 		return nil, err
 	}

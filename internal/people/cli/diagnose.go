@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +17,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/words"
 )
 
 func (a *app) pingCommand() *cobra.Command {
@@ -137,19 +136,11 @@ func (a *app) noticeInstead(ctx context.Context, refusal error, q api.WhyQuery) 
 }
 
 func parseFlow(text string) (api.WhyQuery, error) {
-	if !strings.Contains(text, ":") {
-		return api.WhyQuery{To: text}, nil
+	q, err := words.ParseFlow(text)
+	if err != nil {
+		return q, usageError{err}
 	}
-	target, proto, given := strings.Cut(text, "/")
-	if proto = strings.ToLower(proto); !given {
-		proto = "tcp"
-	}
-	host, digits, splitErr := net.SplitHostPort(target)
-	port, portErr := strconv.ParseUint(digits, 10, 16)
-	if splitErr != nil || portErr != nil || port == 0 || (proto != "tcp" && proto != "udp") {
-		return api.WhyQuery{}, usagef("cannot read %.80q: write it like archive:443 or archive:53/udp", text)
-	}
-	return api.WhyQuery{To: host, Proto: proto, Port: uint16(port)}, nil
+	return q, nil
 }
 
 func (a *app) printExplanation(from, to string, e api.Explanation) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/roster"
+	"qmesh/internal/people/words"
 )
 
 const expiresHelp = "end their access at `WHEN`: the start of a day such as 2027-03-01, a time such as '2027-03-01 18:00', a time from now such as 14d or 8h, or never"
@@ -36,17 +37,9 @@ func readExpiry(text string, now time.Time) (roster.Expiry, error) {
 	return roster.Expiry(max(when.Unix(), 1)), nil
 }
 
-// dateLayouts holds only those that cannot be misread, which 01/03/2027 could.
-var dateLayouts = []string{
-	time.DateOnly, "2006-01-02 15:04", "2006-01-02T15:04", time.DateTime, "2006-01-02T15:04:05", time.RFC3339,
-	"2006/01/02", "2006/01/02 15:04", "2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2, 2006", "January 2, 2006",
-}
-
 func parseWhen(text string, now time.Time) (time.Time, error) {
-	for _, layout := range dateLayouts {
-		if when, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
-			return when, nil
-		}
+	if when, _, ok := words.ParseDate(text, now.Location()); ok {
+		return when, nil
 	}
 	if wait, ok := parseSpan(text); ok {
 		return now.Add(wait), nil

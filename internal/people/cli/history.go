@@ -1,63 +1,18 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
+	"qmesh/internal/people/audit"
 )
-
-// decodeEach decodes a history's records on all processors, and hands each to take with its index.
-func decodeEach(h *chain.HistoryReader, take func(int, chain.Record) error) (err error) {
-	const share = 128
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for start := 0; start < h.Count; start += share {
-		records := make([][]byte, min(share, h.Count-start))
-		for i := range records {
-			if records[i], err = h.Next(); err != nil {
-				return cmp.Or(workers.Wait(), err)
-			}
-		}
-		workers.Go(func() error {
-			for i, data := range records {
-				r, err := wire.Decode[chain.Record](data)
-				if err == nil {
-					err = take(start+i, r)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return workers.Wait()
-}
-
-// decodeHistory is chain.DecodeBundle, on all processors if data is a sound history.
-func decodeHistory(data []byte) (chain.Bundle, error) {
-	if h, err := chain.ReadHistory(bytes.NewReader(data), len(data)); err == nil {
-		past := make([]chain.Record, h.Count)
-		if decodeEach(h, func(i int, r chain.Record) error { past[i] = r; return nil }) == nil {
-			h.Bundle.Past = past
-			return h.Bundle.AsFile()
-		}
-	}
-	return chain.DecodeBundle(data)
-}
 
 // wholeLog returns what svc.Log would, but does the work here. A daemon keeps
 // its heap so small that it would spend most of the time collecting garbage.
@@ -78,7 +33,7 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 	if err != nil {
 		return nil, err
 	}
-	each := func(take func(int, chain.Record) error) error { return decodeEach(h, take) }
+	each := func(take func(int, chain.Record) error) error { return audit.DecodeEach(h, take) }
 	if members.Forgets() {
 		past := make([]chain.Record, h.Count)
 		if err := each(func(i int, r chain.Record) error { past[i] = r; return nil }); err != nil {
@@ -140,16 +95,8 @@ func enrolledNames(records []chain.Record) map[wire.Key]string {
 	return names
 }
 
-func loadNotes(ctx context.Context, svc api.Service) (store.Reader, error) {
-	data, err := svc.Export(ctx, api.Notes)
-	if err != nil {
-		return nil, err
-	}
-	return account.Import(data)
-}
-
 func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster, past chain.Succession) (daemon.Narrator, error) {
-	notes, err := loadNotes(ctx, svc)
+	notes, err := audit.Notes(ctx, svc)
 	if err != nil {
 		return daemon.Narrator{}, err
 	}

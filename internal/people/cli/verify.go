@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
 )
 
 // A verdict describes a history that passed its audit.
@@ -61,7 +62,7 @@ make a valid log of their own, so give a file's expected id with --log.`,
 }
 
 func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
-	b, err := decodeHistory(data)
+	b, err := audit.DecodeHistory(data)
 	if err != nil {
 		return verdict{}, err
 	}

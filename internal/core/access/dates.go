@@ -1,0 +1,189 @@
+package access
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+)
+
+// No seal says when it was made, and an order takes effect before any entry holds it. So the evidence gives each a span:
+//
+//   - An entry took effect after the vote that made its quorum.
+//   - It had taken effect when a later change was proposed that names it as accepted, and when the device noted that it accepted it.
+//   - An order took effect after the signature that completed it or, if that is not at hand, after it was proposed.
+//
+// Where two clocks contradict each other, neither is believed. See journal/who-had-access.md.
+
+// dates holds when each entry and order took effect.
+type dates struct {
+	// entries is by position. Both ends only rise.
+	entries []span
+	bans    map[wire.Key][]ban
+	// disputed holds the positions about which clocks disagree.
+	disputed []int
+}
+
+// A ban shuts a device out, whatever the roster says. It began within start, and lasted until end.
+type ban struct {
+	start span
+	end   moment
+}
+
+func readDates(e Evidence) (*dates, error) {
+	d := &dates{entries: make([]span, len(e.History.Entries)), bans: map[wire.Key][]ban{}}
+	notes := e.Notes
+	if notes == nil {
+		notes = new(store.Memory)
+	}
+	if err := d.dateEntries(e.History.Entries, notes, momentOf(e.Now, never)); err != nil {
+		return nil, err
+	}
+	if err := d.dateOrders(e.History, notes, momentOf(e.Now, never)); err != nil {
+		return nil, err
+	}
+	suspensions, err := account.Suspensions(notes)
+	for _, spells := range suspensions {
+		for _, s := range spells {
+			from := moment(s.From)
+			d.bans[s.Key] = append(d.bans[s.Key], ban{span{from, from}, momentOf(s.Until.Time(), never)})
+		}
+	}
+	return d, err
+}
+
+// signedWithin returns the first of some times, and the one that made a quorum.
+func signedWithin(times []time.Time, quorum int) span {
+	if len(times) == 0 {
+		return span{longAgo, longAgo}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	first := momentOf(times[0], longAgo)
+	if len(times) < quorum { // a reseat adopted it
+		return span{first, first}
+	}
+	return span{first, momentOf(times[quorum-1], longAgo)}
+}
+
+func signing(e *chain.PastEntry) span {
+	if e.Judges == nil {
+		return span{longAgo, longAgo}
+	}
+	signed := signedWithin(lists.Map(e.Votes, func(v chain.Vote) time.Time { return v.Time() }), e.Judges.Authority.K)
+	// A vote gives only its second. A change that was proposed in that second says more.
+	second := span{signed.until, signed.until + 1000}
+	for i := range e.Changes {
+		if proposed := momentOf(e.Changes[i].Proposed(), never); second.holds(proposed) {
+			signed.until = max(signed.until, proposed)
+		}
+	}
+	return signed
+}
+
+func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now moment) error {
+	signed := make([]span, len(entries))
+	// earliest holds the first time by which anybody says that an entry was accepted, believed or not.
+	earliest := make([]moment, len(entries))
+	for p := range entries {
+		signed[p], earliest[p], d.entries[p].until = signing(&entries[p]), never, never
+	}
+	acceptedBy := func(p int, at moment) {
+		if earliest[p] = min(earliest[p], at); at >= signed[p].until {
+			d.entries[p].until = min(d.entries[p].until, at)
+		}
+	}
+	for p := range entries {
+		noted, err := account.Accepted(notes, uint64(p))
+		if err != nil {
+			return err
+		}
+		acceptedBy(p, momentOf(noted, never))
+		for i := range entries[p].Changes {
+			if c := &entries[p].Changes[i]; c.Base < uint64(p) {
+				acceptedBy(int(c.Base), momentOf(c.Proposed(), never))
+			}
+		}
+	}
+	acceptedBy(len(entries)-1, now)
+	until := never
+	for p := range slices.Backward(entries) {
+		until = min(until, d.entries[p].until)
+		if d.entries[p] = (span{signed[p].until, until}); min(until, earliest[p]) < signed[p].until {
+			d.entries[p].from, d.disputed = min(signed[p].from, until, earliest[p]), append(d.disputed, p)
+		}
+	}
+	for p := 1; p < len(entries); p++ {
+		d.entries[p].from = max(d.entries[p].from, d.entries[p-1].from)
+	}
+	return nil
+}
+
+func (d *dates) dateOrders(h *chain.History, notes store.Reader, now moment) error {
+	decisionOn := account.Decisions(notes)
+	dated := map[wire.Key]bool{}
+	date := func(key wire.Key, start span, held []chain.RemovalCertificate) error {
+		if dated[key] {
+			return nil
+		}
+		decision, err := decisionOn(key)
+		for _, c := range append(held, decision.Certificate) {
+			if len(c) > 0 && c.Deciding() {
+				completed := signedWithin(lists.Map(chain.SignaturesIn(c), chain.Signature.When), c.Under().K).until
+				if second := (span{completed, completed + 1000}); completed != longAgo && !second.holds(start.from) {
+					start.from = completed
+				}
+			}
+		}
+		start.until = min(start.until, momentOf(account.Instant(decision.Time), never))
+		dated[key], d.bans[key] = true, []ban{{span{min(start.from, start.until), max(start.from, start.until)}, never}}
+		return err
+	}
+	for p, e := range h.Entries {
+		for i := range e.Changes {
+			for _, key := range e.Changes[i].Remove {
+				if err := date(key, span{momentOf(e.Changes[i].Proposed(), longAgo), d.entries[p].until}, nil); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	for _, key := range h.Ledger.Unlogged() {
+		if err := date(key, span{longAgo, now}, slices.Clip(h.Ledger.Certificates(key))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// surelyBy returns the newest position that had taken effect by some time, or 0.
+func (d *dates) surelyBy(at moment) int {
+	later := slices.IndexFunc(d.entries, func(s span) bool { return s.until > at })
+	if later < 0 {
+		return len(d.entries) - 1
+	}
+	return max(later-1, 0)
+}
+
+// possiblyBefore returns the newest position that may have taken effect before some time.
+func (d *dates) possiblyBefore(at moment) int {
+	later := slices.IndexFunc(d.entries, func(s span) bool { return s.from >= at })
+	if later < 0 {
+		return len(d.entries) - 1
+	}
+	return max(later-1, 0)
+}
+
+// inForce returns when some entry from one position until before another may have been the newest.
+func (d *dates) inForce(from, until int) span {
+	switch {
+	case from == until:
+		return span{}
+	case until == len(d.entries):
+		return span{d.entries[from].from, never}
+	}
+	return span{d.entries[from].from, d.entries[until].until}
+}

@@ -1,0 +1,55 @@
+package access
+
+import (
+	"cmp"
+	"time"
+
+	"qmesh/internal/core/policy"
+)
+
+// Now answers for the present, as a device's gate would by its view.
+func Now(p Present, q Question) (Answer, error) {
+	v, now := p.View, p.Now
+	date, dated := v.Date(now)
+	if !dated {
+		byOwnClock := *v
+		byOwnClock.Origin, byOwnClock.Doubt = now.Wall.Add(-now.Boot).UnixMilli(), 0
+		v, date = &byOwnClock, now.Wall
+	}
+	a := newAnswer(q, span{momentOf(date, 0), momentOf(date, 0)})
+	a.Log, a.Position = p.Log, v.Position
+	find, err := newFinder(v.Roster, q.Target)
+	if err != nil {
+		return a, err
+	}
+	target, err := find(v.Roster)
+	if err != nil || target.Member == nil && !known(v.Roster, q.Target) {
+		return a, cmp.Or(err, errNoTarget(q.Target))
+	}
+	s := newScene(v.Roster, target)
+	var devices []*Device
+	for m := range v.Roster.Scan() {
+		for _, source := range s.sources(m) {
+			if rules := s.quote(v.Roster, source, policy.Grants(v, now, source, target, q.Service)); rules != nil {
+				d := describe(source)
+				d.Access, d.Rules = Allowed, rules
+				devices = append(devices, &d)
+			}
+		}
+	}
+	a.Devices = sorted(devices)
+	switch {
+	case target.Member == nil:
+		a.doubt("absent", "The target has been removed.")
+	case target.Routed():
+		a.doubtLAN()
+	}
+	if !v.Leased(now) {
+		a.doubt("no-lease", "This device has no lease, so it may lack recent changes and removals.")
+	}
+	if !dated {
+		a.doubt("clocks", "This device has no date from the vouchers, so expiries and timed rules go by its own clock: %s.", date.UTC().Format(time.RFC3339))
+	}
+	a.doubt("dark-site", "A device that is cut off goes by its older log until its lease ends. To list what that could still let in, add '--at now' on a voucher.")
+	return a, nil
+}

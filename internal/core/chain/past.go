@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A History is a verified whole log, for questions about its past. It trusts what a device that catches up does: the
+// handovers of authority, and the head's seal, which covers every earlier entry. Unlike an Audit it does not replay each entry.
+type History struct {
+	// Ledger is at the head, and holds the orders that were not logged yet.
+	Ledger *Ledger
+	// Entries begins with genesis.
+	Entries []PastEntry
+	// Mandates holds what each authority entry installed.
+	Mandates map[Ref]*Mandate
+}
+
+// A PastEntry is an accepted entry, whose votes have been verified.
+type PastEntry struct {
+	Record
+	Changes []roster.Change
+	// Judges is nil for genesis.
+	Judges *Mandate
+}
+
+// OpenHistory verifies what a voucher's Export(true) returned, on all processors.
+func OpenHistory(b Bundle, scheme wire.Scheme) (*History, error) {
+	if b.Checkpoint == nil || b.Checkpoint.Head == nil || uint64(len(b.Past)) != b.Checkpoint.Head.Entry.Header.Position {
+		return nil, fmt.Errorf("%w: this is not a whole history; write one with 'qmesh export --history' on a voucher", wire.ErrTruncated)
+	}
+	records := append(slices.Clip(b.Past), *b.Checkpoint.Head)
+	id := records[0].Entry.Header.Hash()
+	if b.Log != (wire.Hash{}) && b.Log != id {
+		return nil, fmt.Errorf("%w: this starts log %s, not %s", wire.ErrForeign, id.Short(), b.Log.Short())
+	}
+	b.Log, b.Past = id, nil
+	h := &History{Entries: make([]PastEntry, len(records)), Mandates: b.Checkpoint.Mandates()}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.Go(func() (err error) {
+		if h.Ledger, err = Load(b, scheme); err == nil && h.Ledger.Head().Hash != b.Checkpoint.Head.Entry.Header.Hash() {
+			err = fmt.Errorf("%w: the history does not end with its sealed head", wire.ErrUnderSigned)
+		}
+		return cmp.Or(err, b.CheckIntact(scheme))
+	})
+	const share = 64
+	for start := 0; start < len(records); start += share {
+		workers.Go(func() error {
+			return h.read(records, start, min(start+share, len(records)), wire.Scope{Log: id, Scheme: scheme})
+		})
+	}
+	return h, workers.Wait()
+}
+
+// read fills in some entries. It checks that each is the parent of the next, and all their votes in one batch.
+func (h *History) read(records []Record, start, end int, scope wire.Scope) error {
+	var claims []wire.Claim
+	gather := wire.Scope{Log: scope.Log, Scheme: func(more []wire.Claim) bool { claims = append(claims, more...); return true }}
+	for i := start; i < end; i++ {
+		r := records[i]
+		header, hash := &r.Entry.Header, r.Entry.Header.Hash()
+		if i+1 < len(records) && records[i+1].Entry.Header.Parent != hash {
+			return fmt.Errorf("%w: entry %d does not follow the one before", wire.ErrForged, i+1)
+		}
+		body, err := r.Entry.Open()
+		if err != nil {
+			return err
+		}
+		if h.Entries[i] = (PastEntry{Record: r, Changes: body.Changes}); i == 0 {
+			h.Entries[i].Votes = nil
+			continue
+		}
+		if h.Entries[i].Judges = h.Mandates[header.Admins]; h.Entries[i].Judges == nil {
+			return fmt.Errorf("%w: the admins of entry %d are missing", wire.ErrTruncated, i)
+		}
+		if err := checkVotes(gather, header, hash, h.Entries[i].Judges, r.Votes); err != nil {
+			return err
+		}
+	}
+	if len(claims) > 0 && !scope.Verify(claims...) {
+		return fmt.Errorf("%w: a vote on one of the entries %d to %d has a bad signature", wire.ErrForged, start, end-1)
+	}
+	return nil
+}
+
+// Advance applies at most so many entries and bytes at once. More would often remove more devices than a roster keeps the places of.
+const batchEntries, batchBytes = 200, 128 << 10
+
+// Advance returns the membership after the entry at position to, given that before the entry at from.
+// It applies many entries as one, which is several times quicker. That nearly always gives the same roster, and the header's root shows whether it has.
+func (h *History) Advance(r *roster.Roster, from, to int) (_ *roster.Roster, err error) {
+	for from <= to && err == nil {
+		end, size := from+1, len(h.Entries[from].Entry.Body)
+		for ; end <= min(to, from+batchEntries-1) && size+len(h.Entries[end].Entry.Body) <= batchBytes; end++ {
+			size += len(h.Entries[end].Entry.Body)
+		}
+		r, err = applyRun(r, h.Entries[from:end])
+		from = end
+	}
+	return r, err
+}
+
+func applyRun(r *roster.Roster, run []PastEntry) (*roster.Roster, error) {
+	var changes []roster.Change
+	for i := range run {
+		changes = append(changes, run[i].Changes...)
+	}
+	last := &run[len(run)-1].Entry.Header
+	if next, _ := r.Apply(changes...); next.Root() == last.Members {
+		return next, nil
+	} else if len(run) == 1 {
+		return nil, fmt.Errorf("%w: entry %d does not commit to what follows from its parent", ErrInvalid, last.Position)
+	}
+	var err error
+	for part := range slices.Chunk(run, (len(run)+15)/16) {
+		if r, err = applyRun(r, part); err != nil {
+			break
+		}
+	}
+	return r, err
+}
