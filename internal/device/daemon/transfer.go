@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/access"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -46,6 +47,9 @@ func (d *Daemon) export(what api.What) ([]byte, error) {
 	}
 	if what == api.Present {
 		return access.Snapshot(d.id.Invitation.Log, d.View(), d.cfg.Clock.Now()), nil
+	}
+	if what == api.Visits {
+		return wire.Encode(d.ownVisits()), nil
 	}
 	if what == api.RuleEdits {
 		return d.exportRuleEdits()

@@ -103,20 +103,33 @@ func (r *Reach) addRemoved(members *roster.Roster, a *Account, trace Trace, stat
 func newJournal(r *roster.Roster, device, removed string, s visits.Statement) Journal {
 	j := Journal{Device: device, Time: account.Instant(s.Time), Visits: []Visit{}, Gaps: []Gap{}, key: s.Device, bytes: visits.Bytes(s.Lines)}
 	for _, l := range s.Lines {
-		v := Visit{
-			First: account.Instant(l.First), Last: account.Instant(l.Last), Outcome: l.Path.Outcome.String(), Service: service(l.Path),
-			From: behind(l.Path.Behind, removed), To: behind(l.Path.Host, holder(r, l.Path.Member)), Packets: l.Packets, Sent: l.Sent, Received: l.Received,
-		}
-		if l.Path.Called {
-			v.From, v.To = v.To, v.From
-		}
-		j.Visits = append(j.Visits, v)
+		j.Visits = append(j.Visits, NewVisit(r, removed, l))
 	}
 	for _, g := range s.Gaps {
-		j.Gaps = append(j.Gaps, Gap{g.Cause.String(), account.Instant(g.From), account.Instant(g.Until)})
+		j.Gaps = append(j.Gaps, NewGap(g))
 	}
 	return j
 }
+
+// NewVisit names the ends of a line about some peer.
+func NewVisit(r *roster.Roster, peer string, l visits.Line) Visit {
+	v := Visit{
+		First: account.Instant(l.First), Last: account.Instant(l.Last), Outcome: l.Path.Outcome.String(), Service: service(l.Path),
+		From: behind(l.Path.Behind, peer), To: behind(l.Path.Host, holder(r, l.Path.Member)), Packets: l.Packets, Sent: l.Sent, Received: l.Received,
+	}
+	if l.Path.Called {
+		v.From, v.To = v.To, v.From
+	}
+	return v
+}
+
+// NewGap gives a gap its dates.
+func NewGap(g visits.Gap) Gap {
+	return Gap{g.Cause.String(), account.Instant(g.From), account.Instant(g.Until)}
+}
+
+// Why says what the device did during a gap.
+func (g Gap) Why() string { return cmp.Or(gapWords[g.Cause], "its daemon was stopped") }
 
 // holder names the member at a mesh address. The log gives each address out once, and forgets whose it was at a removal.
 func holder(r *roster.Roster, address visits.Address) string {

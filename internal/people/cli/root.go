@@ -121,7 +121,7 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 		a.guardCommand(), a.signInCommand(), a.localCommand(), a.failoverCommand()}
 	addGroup(root, "Set up", append(setUp, a.serviceCommands()...)...)
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
-		a.accessCommand(),
+		a.accessCommand(), a.visitsCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "A device is stolen", a.reportCommand())
 	addGroup(root, "Admins", a.adminCommands()...)

@@ -37,26 +37,36 @@ type Journal struct {
 
 // OpenJournal reads the journal, and keeps it until ctx ends. flush waits for that end, and then briefly for the disk. With no Dir it stays in memory.
 func OpenJournal(ctx context.Context, cfg Config) (_ *Journal, flush func()) {
-	j := &Journal{cfg: cfg, changed: make(chan struct{}, 1), recent: visits.Table{}, all: visits.Table{}, unsaved: visits.Table{}, heardBefore: map[wire.Key]int64{}}
+	j := newJournal(cfg)
 	if cfg.Dir == "" {
 		j.gaps = []visits.Gap{{Cause: visits.NoJournal, Until: j.now()}}
 		return j, func() {}
 	}
-	file := &journalFile{name: filepath.Join(cfg.Dir, visitsFile)}
-	gap := file.read(j.replay)
-	if ranWithout := cfg.Restored || olderThanConnections(cfg.Dir); ranWithout && gap.Cause == visits.Stopped {
-		gap.Cause = visits.Unrecorded
-	}
-	if gap.Until = j.now(); gap.Until < gap.From { // the clock was set back, and either reading may be the true one
-		gap.From, gap.Until = 0, gap.From+writeEvery.Milliseconds()
-	}
-	j.gaps = visits.AddGap(j.gaps, gap)
+	file, gap := j.load()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		j.keep(ctx, file, gap)
 	}()
 	return j, func() { awaitBriefly(ctx, done) }
+}
+
+func newJournal(cfg Config) *Journal {
+	return &Journal{cfg: cfg, changed: make(chan struct{}, 1), recent: visits.Table{}, all: visits.Table{}, unsaved: visits.Table{}, heardBefore: map[wire.Key]int64{}}
+}
+
+// load reads the file, and returns it with the gap that ends now.
+func (j *Journal) load() (*journalFile, visits.Gap) {
+	file := &journalFile{name: filepath.Join(j.cfg.Dir, visitsFile)}
+	gap := file.read(j.replay)
+	if ranWithout := j.cfg.Restored || olderThanConnections(j.cfg.Dir); ranWithout && gap.Cause == visits.Stopped {
+		gap.Cause = visits.Unrecorded
+	}
+	if gap.Until = j.now(); gap.Until < gap.From { // the clock was set back, and either reading may be the true one
+		gap.From, gap.Until = 0, gap.From+writeEvery.Milliseconds()
+	}
+	j.gaps = visits.AddGap(j.gaps, gap)
+	return file, gap
 }
 
 // olderThanConnections reports whether a daemon has carried connections since the journal was closed, as a release that keeps none does.
