@@ -164,7 +164,7 @@ func (l *Lab) emptyRecord() *record.Record {
 		Partial: len(l.options.Machines) > 1, Machine: l.options.Index,
 	}}
 	for _, d := range l.Plan.Devices {
-		site, key := l.Plan.Sites[d.Site], l.DeviceKey(d.Name).Public()
+		site, key := l.Plan.Sites[d.Site], l.publicKey(d.Name)
 		r.Devices = append(r.Devices, record.Device{
 			Name: d.Name, Key: hex.EncodeToString(key[:8]), Site: site.Name, Networks: d.Networks, Role: roleOf(l.Plan, &d), Machine: l.machine[d.Index],
 			Voucher: d.Voucher, Joining: d.Joining, Behind: d.Behind, Lossy: site.Uplink.Lossy(),

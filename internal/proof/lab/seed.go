@@ -290,6 +290,14 @@ func (l *Lab) DeviceKey(name string) wire.PrivateKey {
 	return chaintest.Key(l.Plan.Seed, name)
 }
 
+// publicKey spares the founders' keys from being worked out again.
+func (l *Lab) publicKey(name string) wire.Key {
+	if m, ok := l.org.Head.Roster.ByName(name); ok {
+		return m.Key
+	}
+	return l.DeviceKey(name).Public()
+}
+
 // LendKey notes that the caller may use an admin's key behind the record's back, and returns it.
 func (l *Lab) LendKey(admin string) wire.PrivateKey {
 	l.lent.Store(true)

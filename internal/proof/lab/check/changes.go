@@ -247,8 +247,9 @@ func (w *world) barByLog(c *change) {
 				times = append(times, e.At)
 			}
 		}
-		slices.Sort(times)
-		d.barred[c.device.Name] = times
+		if slices.Sort(times); len(times) > 0 {
+			d.barred[c.device.Name] = times
+		}
 	}
 }
 

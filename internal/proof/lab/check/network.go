@@ -1,7 +1,7 @@
 package check
 
 import (
-	"math/big"
+	"math"
 	"slices"
 
 	"qmesh/internal/proof/lab/record"
@@ -21,6 +21,8 @@ type network struct {
 	cutOff, doubtful []periods
 	// vouchers holds every device that was ever one.
 	vouchers []*device
+	// seated holds the sealers of each regime.
+	seated map[*regime][]*device
 }
 
 // A cut is one partition.
@@ -64,12 +66,26 @@ func (w *world) apart(a, b *device) periods {
 	return slices.Concat(w.severed[a.group][b.group], w.severed[b.group][a.group])
 }
 
+// sortCuts parts the scenario's cuts from the real ones, of which a machine that stalls makes hundreds.
+func (w *world) sortCuts() (planned []*cut, between map[[2]int][]*cut) {
+	between = map[[2]int][]*cut{}
+	for _, c := range w.cuts {
+		if m := c.fault.Machines; len(m) == 2 {
+			between[[2]int(m)] = append(between[[2]int(m)], c)
+		} else {
+			planned = append(planned, c)
+		}
+	}
+	return planned, between
+}
+
 func (w *world) mapNetwork() {
+	planned, between := w.sortCuts()
 	w.severed, w.stranded = make([][]periods, len(w.groups)), make([][]periods, len(w.groups))
 	for a, from := range w.groups {
 		w.severed[a], w.stranded[a] = make([]periods, len(w.groups)), make([]periods, len(w.groups))
 		for b, to := range w.groups {
-			for _, c := range w.cuts {
+			for _, c := range slices.Concat(between[[2]int{from.Machine, to.Machine}], planned) {
 				if a != b && c.blocks(from, to) {
 					w.severed[a][b] = append(w.severed[a][b], c.period)
 				}
@@ -77,6 +93,10 @@ func (w *world) mapNetwork() {
 		}
 	}
 	w.cutOff, w.doubtful = make([]periods, len(w.groups)), make([]periods, len(w.groups))
+	w.seated = map[*regime][]*device{}
+	for _, r := range w.regimes {
+		w.seated[r] = w.sealers(r)
+	}
 	for _, t := range w.turningPoints() {
 		w.countVouchers(t)
 	}
@@ -88,11 +108,11 @@ func (w *world) formGroups() {
 		cuts    string
 	}
 	numbers := map[sides]int{}
+	planned, _ := w.sortCuts()
 	for _, d := range w.devices {
 		var marks []byte
-		for _, c := range w.cuts {
+		for _, c := range planned {
 			switch {
-			case c.fault.Machines != nil:
 			case c.on[d.Name]:
 				marks = append(marks, 'o')
 			case c.to[d.Name]:
@@ -132,28 +152,27 @@ func (w *world) turningPoints() []record.Time {
 
 // countVouchers takes the view that excuses most, while the vouchers are being changed.
 func (w *world) countVouchers(t record.Time) {
-	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
-	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
+	open, talk := w.openAt(t)
 	live := w.liveAt(t)
 	running, sound, relays := make([][]int, len(live)), make([][]int, len(live)), make([][]int, len(live))
 	for i, r := range live {
-		running[i], sound[i] = w.headcount(w.sealers(r), t)
+		running[i], sound[i] = w.headcount(w.seated[r], t)
 		_, relays[i] = w.headcount(w.named(r.vouchers), t)
 	}
-	routed := w.reach(open, func(int) bool { return true })
-	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(relays, func(n []int) bool { return n[via] == 0 }) })
+	routed := open.reach(func(int) bool { return true })
+	relayed := talk.reach(func(via int) bool { return !slices.ContainsFunc(relays, func(n []int) bool { return n[via] == 0 }) })
 	for a := range w.groups {
 		for b := range w.groups {
-			w.stranded[a][b].set(t, !relayed(a, b))
+			w.stranded[a][b].set(t, !relayed.has(a, b))
 		}
 		cutOff, doubtful := true, false
 		for i, r := range live {
 			var near, far int
 			for b := range w.groups {
-				if talk(a, b) {
+				if talk.has(a, b) {
 					near += sound[i][b]
 				}
-				if routed(a, b) && routed(b, a) {
+				if routed.has(a, b) && routed.has(b, a) {
 					far += running[i][b]
 				}
 			}
@@ -177,22 +196,46 @@ func (w *world) headcount(vouchers []*device, t record.Time) (running, sound []i
 	return running, sound
 }
 
+// links holds, for each group, a bit for each that it is linked to. Each machine is a group, so there may be hundreds.
+type links [][]uint64
+
+func (l links) has(a, b int) bool { return l[a][b/64]>>(b%64)&1 == 1 }
+func (l links) cut(a, b int)      { l[a][b/64] &^= 1 << (b % 64) }
+
+// openAt returns which groups' packets reached which, and which groups that held for both ways.
+func (w *world) openAt(t record.Time) (open, talk links) {
+	all := slices.Repeat([]uint64{math.MaxUint64}, len(w.groups)/64+1)
+	for range w.groups {
+		open, talk = append(open, slices.Clone(all)), append(talk, slices.Clone(all))
+	}
+	for a, row := range w.severed {
+		for b, cuts := range row {
+			if len(cuts) > 0 && cuts.hold(t) {
+				open.cut(a, b)
+				talk.cut(a, b)
+				talk.cut(b, a)
+			}
+		}
+	}
+	return open, talk
+}
+
 // reach says which groups are linked, directly or by way of those that pass things on.
-func (w *world) reach(linked func(a, b int) bool, passesOn func(int) bool) func(a, b int) bool {
-	rows := make([]big.Int, len(w.groups)) // of bits, since each machine is a group
-	for a := range rows {
-		for b := range slices.Backward(rows) {
-			if linked(a, b) {
-				rows[a].SetBit(&rows[a], b, 1)
+func (l links) reach(passesOn func(int) bool) (reached links) {
+	for _, row := range l {
+		reached = append(reached, slices.Clone(row))
+	}
+	for via, onward := range reached {
+		if !passesOn(via) {
+			continue
+		}
+		for a, row := range reached {
+			if reached.has(a, via) {
+				for i, bits := range onward {
+					row[i] |= bits
+				}
 			}
 		}
 	}
-	for via := range rows {
-		for a := 0; a < len(rows) && passesOn(via); a++ {
-			if rows[a].Bit(via) == 1 {
-				rows[a].Or(&rows[a], &rows[via])
-			}
-		}
-	}
-	return func(a, b int) bool { return rows[a].Bit(b) == 1 }
+	return reached
 }

@@ -104,7 +104,24 @@ func (e Event) whole() bool {
 
 // Sort puts the events in order of time.
 func (r *Record) Sort() {
-	slices.SortStableFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	if slices.IsSortedFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) }) {
+		return
+	}
+	// Events are large, so each is moved only once.
+	type place struct {
+		at    Time
+		index int
+	}
+	order := make([]place, len(r.Events))
+	for i := range order {
+		order[i] = place{r.Events[i].At, i}
+	}
+	slices.SortFunc(order, func(a, b place) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.index, b.index)) })
+	sorted := make([]Event, len(order))
+	for i, p := range order {
+		sorted[i] = r.Events[p.index]
+	}
+	r.Events = sorted
 }
 
 // Write writes the record as compressed JSON lines, the header first.

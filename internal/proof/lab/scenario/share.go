@@ -62,18 +62,25 @@ func (p *Plan) Share(machines int) []int {
 	return machine
 }
 
-// weigher returns a function that counts devices. A core that one has to itself counts as the devices that would otherwise share it.
+// A device weighs plainWeight, and twice that at a site of crowd devices, where it greets each of the others as they start.
+const plainWeight, crowd = 8, 3000
+
+// weigher returns a function that weighs devices. A core that one has to itself counts as the devices that would otherwise share it.
 func (p *Plan) weigher(machines int) func([]Device) int {
+	own := func(d *Device) int {
+		size := p.Sites[d.Site].Devices
+		return plainWeight + min(plainWeight*size/crowd, plainWeight*len(p.Devices)/10/size) // no site takes over a tenth from the rest
+	}
 	sharing, cores := 0, machines*cmp.Or(int(p.MachineCores), 8)
 	for _, d := range p.Devices {
 		if cores -= d.Cores; d.Cores == 0 {
-			sharing++
+			sharing += own(&d)
 		}
 	}
-	perCore := 1 + sharing/max(cores, 1)
+	perCore := plainWeight * (1 + sharing/plainWeight/max(cores, 1))
 	return func(devices []Device) (weight int) {
 		for i := range devices {
-			weight += max(1, devices[i].Cores*perCore)
+			weight += max(own(&devices[i]), devices[i].Cores*perCore)
 		}
 		return weight
 	}
