@@ -44,9 +44,16 @@ require (
 	github.com/prometheus/procfs v0.23.0
 )
 
-require github.com/klauspost/cpuid/v2 v2.3.0 // indirect
+require (
+	github.com/Azure/go-ntlmssp v0.1.1 // indirect
+	github.com/go-asn1-ber/asn1-ber v1.5.8 // indirect
+	github.com/klauspost/cpuid/v2 v2.3.0 // indirect
+)
 
-require github.com/gofrs/flock v0.13.2
+require (
+	github.com/go-ldap/ldap/v3 v3.4.15
+	github.com/gofrs/flock v0.13.2
+)
 
 require (
 	github.com/go-viper/mapstructure/v2 v2.5.0 // indirect

@@ -28,6 +28,8 @@ contents:
   - {src: packaging/deb/qmesh-failover.service, dst: /lib/systemd/system/qmesh-failover.service}
   - {src: packaging/deb/qmesh-desk.service, dst: /lib/systemd/system/qmesh-desk.service}
   - {src: packaging/deb/qmesh-agent.service, dst: /lib/systemd/system/qmesh-agent.service}
+  - {src: packaging/deb/qmesh-directory.service, dst: /lib/systemd/system/qmesh-directory.service}
+  - {src: packaging/deb/qmesh-directory.timer, dst: /lib/systemd/system/qmesh-directory.timer}
   - {src: "${STAGE}/signer/*", dst: /usr/share/qmesh/signer/, expand: true}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}

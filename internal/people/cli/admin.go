@@ -23,7 +23,7 @@ func (a *app) adminCommands() []*cobra.Command {
 		a.pendingCommand(), a.approveCommand(), a.rejectCommand(), a.agentCommand(), a.deskCommand(),
 		a.addCommand(), a.phoneCommand(), a.removeCommand(), a.orderCommand(),
 		a.editCommand(), a.routeCommand(), a.rulesCommand(), a.policyCommand(),
-		a.adminCommand(), a.delegateCommand(), a.voucherCommand(), a.hubCommand(), a.setCommand(), a.rotateCommand(),
+		a.adminCommand(), a.delegateCommand(), a.directoryCommand(), a.voucherCommand(), a.hubCommand(), a.setCommand(), a.rotateCommand(),
 		a.evidenceCommand(), a.thawCommand(), a.pardonCommand(), a.reseatCommand(),
 	}
 }

@@ -37,6 +37,14 @@ func deskIn(b *testing.B, org *chaintest.Org) rig {
 	return r
 }
 
+// prove has a quorum sign a change, without which a voucher that has imported its log seals nothing.
+func (r rig) prove(b *testing.B) {
+	r.run(b, "rotate --yes --key admin1")
+	for i := 1; i < 5; i++ {
+		r.run(b, "approve --all --yes --key "+chaintest.AdminName(i))
+	}
+}
+
 // BenchmarkBacklog has one admin after another approve 100 changes.
 // None has used its key before, so each also checks every past authority entry's seal.
 func BenchmarkBacklog(b *testing.B) {

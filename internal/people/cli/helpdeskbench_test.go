@@ -41,6 +41,7 @@ func BenchmarkHelpdesk(b *testing.B) {
 		org.Append(org.Change(roster.Change{Suffix: fmt.Sprint("s", i)}))
 	}
 	r := deskIn(b, org)
+	r.prove(b)
 	needed(b, adminkey.Write(filepath.Join(r.work, "helpdesk"), "helpdesk", chaintest.Helpdesk))
 	for i := range org.Admins {
 		agent := r.command(b.Context(), "agent --delegates --yes --key "+chaintest.AdminName(i))

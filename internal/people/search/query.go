@@ -37,7 +37,7 @@ func (c catalogue) parse(query string) (terms []term) {
 	var typed []term
 	for _, m := range termPattern.FindAllStringSubmatch(query, -1) {
 		t := term{kind: kind(strings.Replace(strings.ToLower(m[1]), "site", string(network), 1)), text: m[2] + m[3], quoted: m[2] != ""}
-		if fold(t.text) != "" && len(typed) < maxTerms {
+		if Fold(t.text) != "" && len(typed) < maxTerms {
 			typed = append(typed, t)
 		}
 	}
@@ -69,7 +69,7 @@ func firstName(terms []term, names map[string]bool, joints []string) (name strin
 	}
 	for used = len(texts); used > 1; used-- {
 		for _, joint := range joints {
-			if name = strings.Join(texts[:used], joint); names[fold(name)] {
+			if name = strings.Join(texts[:used], joint); names[Fold(name)] {
 				return name, used
 			}
 		}
@@ -94,8 +94,8 @@ func Tidy(text string) string {
 // These letters have no plain form in Unicode, and people without the key for one type these.
 var typedAs = strings.NewReplacer("ø", "o", "đ", "d", "ð", "d", "ł", "l", "ı", "i", "æ", "ae", "œ", "oe", "‘", "'", "ʼ", "'")
 
-// fold drops case and accents too. Other marks stay, since they are the vowels of some scripts.
-func fold(text string) string {
+// Fold drops case and accents too. Other marks stay, since they are the vowels of some scripts.
+func Fold(text string) string {
 	bare := strings.Map(func(r rune) rune {
 		if r >= '\u0300' && r <= '\u036f' {
 			return -1

@@ -41,7 +41,7 @@ func Select(devices []Device, labels Labels) []int {
 // that whole words of an owner. The closest matches come first, and the rest keep their order.
 func Find(devices []Device, query string) []int {
 	c := index(devices)
-	found, whole := c.find(c.parse(query), words), fold(query)
+	found, whole := c.find(c.parse(query), words), Fold(query)
 	theirs := lists.Filter(found, func(i int) bool { return whole != "" && c.owners[i] == whole })
 	return append(theirs, lists.Without(found, theirs)...)
 }
@@ -64,7 +64,7 @@ type catalogue struct {
 }
 
 func index(devices []Device) catalogue {
-	return catalogue{devices, lists.Map(devices, func(d Device) string { return fold(d.Owner) })}
+	return catalogue{devices, lists.Map(devices, func(d Device) string { return Fold(d.Owner) })}
 }
 
 // find takes no match for a term with a kind that is looser than loosest.
@@ -93,7 +93,7 @@ func (c catalogue) find(terms []term, loosest closeness) (found []int) {
 
 // match says how well each device matches a term. It takes a word for a key only if that is as long as the part of a key that pages show.
 func (c catalogue) match(t term) []closeness {
-	text, typed := fold(t.text), Tidy(t.text)
+	text, typed := Fold(t.text), Tidy(t.text)
 	mayBeKey := t.kind == "" && len(text) >= len(wire.Key{}.Short())
 	matches := make([]closeness, len(c.devices))
 	for i, d := range c.devices {

@@ -1,0 +1,335 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+	"qmesh/internal/people/staff"
+)
+
+// A staffSync is one run of "directory sync".
+type staffSync struct {
+	*sitting
+	source staffSource
+	limits staff.Limits
+	accept string
+	dryRun bool
+	// sound is set once the run has a plan that it may carry out.
+	sound bool
+	// declined means that a person has not said yes to it, which is no matter for the admins.
+	declined bool
+	// memory is as the file at memoryFile holds it.
+	memory     staff.Memory
+	memoryFile string
+}
+
+func (a *app) directoryCommand() *cobra.Command {
+	y, install := &staffSync{sitting: &sitting{app: a}}, false
+	cmd := &cobra.Command{
+		Use:   "sync {--csv FILE | --ldap URL --base DN...}",
+		Short: "Remove the devices of people who have left the staff directory",
+		Long: `Compares the devices' owners with the current staff, and asks the admins' agents
+to remove the devices of those who have left. --key is a delegate's key, best one
+from "qmesh delegate add --remove-only".
+
+A leaver is someone whose account is disabled, or whom an earlier run saw and the
+directory no longer has. Devices with no owner, or with one that the directory
+has never had, are listed and left alone.
+
+A list that is empty, cut short or past the limits removes nobody, and alerts the
+admins. So does any other failure.`,
+		Example: `  qmesh directory sync --csv staff.csv --key leavers.key --dry-run
+  sudo qmesh directory sync --ldap ldaps://dc1.example.org --base dc=example,dc=org \
+    --bind qmesh@example.org --password-file password --key leavers.key --install`,
+		Args: operands(),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			for _, share := range []float64{y.limits.Share, y.limits.NetworkShare} {
+				if valid := share >= 0 && share <= 100; !valid {
+					return usagef("a share is a percentage, from 0 to 100")
+				}
+			}
+			if y.svc = svc; install {
+				return y.install(ctx)
+			}
+			return y.run(ctx)
+		}),
+	}
+	y.source.addFlags(cmd)
+	flags := a.withJSON(a.withYes(cmd)).Flags()
+	flags.StringVar(&y.keyFile, "key", "", "the delegate's key `FILE`")
+	flags.Float64Var(&y.limits.Share, "max-share", staff.DefaultLimits.Share, "refuse a run that loses over this `PERCENT` of the staff or of their devices")
+	flags.Float64Var(&y.limits.NetworkShare, "max-network-share", staff.DefaultLimits.NetworkShare, "refuse a run that removes over this `PERCENT` of the staff's devices in a network")
+	flags.StringVar(&y.accept, "accept", "", "carry out the refused plan with this `ID`, once you have checked it")
+	flags.BoolVar(&y.dryRun, "dry-run", false, "show the plan, and change nothing")
+	flags.BoolVar(&install, "install", false, "show the plan, and have the package's timer run this now and every 15 minutes")
+	require(cmd, "key")
+	cmd.MarkFlagsMutuallyExclusive("install", "dry-run")
+	cmd.MarkFlagsMutuallyExclusive("install", "accept")
+	return family("directory", "Cut leavers off by the staff directory", "", cmd)
+}
+
+// arguments returns the flags that would repeat this run from any directory.
+func (y *staffSync) arguments() []string {
+	args := append([]string{"--key", absolute(y.keyFile)}, y.source.arguments()...)
+	if y.limits != staff.DefaultLimits {
+		args = append(args, "--max-share", fmt.Sprint(y.limits.Share), "--max-network-share", fmt.Sprint(y.limits.NetworkShare))
+	}
+	return args
+}
+
+func absolute(file string) string {
+	if abs, err := filepath.Abs(file); err == nil && file != "-" {
+		return abs
+	}
+	return file
+}
+
+func (y *staffSync) run(ctx context.Context) error {
+	failure := y.open(ctx)
+	if y.ledger == nil {
+		return failure
+	}
+	if _, ok := y.ledger.Roster().Delegation(y.key.Public()); !ok || y.ledger.Roster().Authority().IsAdmin(y.key.Public()) {
+		return withNext(fmt.Errorf("%w: %s holds no delegation", roster.ErrUndelegated, y.keyFile), "give it one with 'qmesh delegate add --remove-only'")
+	}
+	keyFile, err := realPath(y.keyFile)
+	if err != nil {
+		return err
+	}
+	y.memoryFile = adminkey.RecordPath(keyFile) + ".staff"
+	switch {
+	case failure == nil && y.dryRun:
+		return y.sync(ctx)
+	case y.dryRun:
+		return failure
+	case !y.connected():
+		return api.ErrNotRunning
+	}
+	ran := false
+	err = store.Exclusively(y.memoryFile+".lock", 0, func() error {
+		store.ShareOwner(keyFile, y.memoryFile+".lock")
+		if ran = true; failure == nil {
+			failure = y.sync(ctx)
+		}
+		return y.tellAdmins(ctx, failure)
+	})
+	switch {
+	case ran:
+		return err
+	case errors.Is(err, store.ErrBusy):
+		return withNext(errors.New("another sync with this key is running, so this one did nothing"), "run it again once that has ended")
+	}
+	return y.tellAdmins(ctx, err)
+}
+
+func (y *staffSync) sync(ctx context.Context) error {
+	plan, stale, err := y.plan(ctx)
+	if err != nil {
+		return fmt.Errorf("nobody was removed: %w", err)
+	}
+	if err := y.show(plan); err != nil {
+		return err
+	}
+	if len(plan.Objections) > 0 && y.accept != plan.ID {
+		return y.refuse(plan)
+	}
+	y.sound = true
+	if !y.dryRun {
+		err = y.carryOut(ctx, plan)
+	}
+	return together(err, leftAlone(plan), stale)
+}
+
+// together is errors.Join for a failure that is shown as one line.
+func together(errs ...error) (all error) {
+	for _, err := range errs {
+		if all == nil {
+			all = err
+		} else if err != nil {
+			all = fmt.Errorf("%w; also, %s", all, failureLine(err))
+		}
+	}
+	return all
+}
+
+// plan also says if the list is too old to have this week's leavers.
+func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
+	if err := y.recall(); err != nil {
+		return p, nil, err
+	}
+	list, err := y.source.read(ctx, y.app)
+	if err != nil {
+		return p, nil, err
+	}
+	if err := y.catchUp(ctx); err != nil {
+		return p, nil, err
+	}
+	g, ok := y.view.Delegation()
+	if !ok {
+		return p, nil, y.checkAdmin()
+	} else if time.Now().After(g.Expires.Time()) {
+		return p, nil, withNext(g.Expired(), "renew it with 'qmesh delegate add'")
+	}
+	removable, err := y.removable(ctx)
+	if err != nil {
+		return p, nil, err
+	}
+	devices := y.devices()
+	p, err = staff.Compare(y.memory, list, devices, y.limits, removable)
+	if matters := len(p.Remove)+len(p.Objections) > 0; matters && p.RestsOnAbsence && y.source.changesAsItIsRead() {
+		var again staff.List
+		if again, err = y.source.read(ctx, y.app); err == nil {
+			list.Accounts = append(list.Accounts, again.Accounts...)
+			p, err = staff.Compare(y.memory, list, devices, y.limits, removable)
+		}
+	}
+	return p, staleness(list), err
+}
+
+// catchUp makes sure that the device knows each owner as it is now. The agents do not check that.
+func (y *staffSync) catchUp(ctx context.Context) error {
+	if !y.connected() {
+		return nil
+	}
+	if err := y.upToDate(ctx); err != nil {
+		return withNext(fmt.Errorf("this device may not know who has each device now: %w", err), "see 'qmesh status' there")
+	}
+	return y.refresh(ctx)
+}
+
+func (y *staffSync) devices() (all []staff.Device) {
+	for m := range y.ledger.Roster().Scan() {
+		if !y.ledger.Barred(m.Key) {
+			all = append(all, staff.Device{Name: m.Name, Key: m.Key, Owner: m.Owner, Networks: m.Networks})
+		}
+	}
+	return all
+}
+
+func (y *staffSync) show(p staff.Plan) error {
+	return report(y.app, p, func() {
+		t := newTable(y.Stdout)
+		if len(p.Remove)+len(p.Keep) > 0 {
+			t.row("ACTION", "DEVICE", "OWNER", "WHY")
+		}
+		for _, f := range p.Keep {
+			t.row("keep", f.Name, f.Owner, f.Why)
+		}
+		for _, f := range p.Remove { // last, where a prompt leaves them in sight
+			t.row("remove", f.Name, f.Owner, f.Why)
+		}
+		t.flush()
+		y.notef("The directory has %d current staff. Leavers have %s to remove.", p.Staff, count(len(p.Remove), "device"))
+	})
+}
+
+func (y *staffSync) refuse(p staff.Plan) error {
+	args := lists.Map(y.arguments(), func(arg string) string {
+		if plainArgument.MatchString(arg) {
+			return arg
+		}
+		return "'" + strings.ReplaceAll(arg, "'", `'\''`) + "'"
+	})
+	y.notef("If all of these people have left, run: qmesh directory sync %s --accept %s", strings.Join(args, " "), p.ID)
+	if y.accept != "" {
+		y.notef("The plan is no longer %s.", strconv.Quote(y.accept))
+	}
+	return withNext(fmt.Errorf("nobody was removed: %s", strings.Join(p.Objections, ", and ")), "mend the export, or check the plan and accept it")
+}
+
+// leftAlone names the devices that stay although their owners may have left.
+func leftAlone(p staff.Plan) error {
+	open := lists.Filter(p.Keep, staff.Finding.NeedsAPerson)
+	if len(open) == 0 {
+		return nil
+	}
+	names := lists.Map(open, func(f staff.Finding) string { return fmt.Sprintf("%s (%.40q: %s)", f.Name, f.Owner, f.Why) })
+	return fmt.Errorf("NOT removed: %s; have the admins remove each, or give it another owner with 'qmesh edit --owner'", someOf(names, 2))
+}
+
+func (y *staffSync) recall() error {
+	data, err := store.ReadFile(y.memoryFile)
+	if err == nil {
+		y.memory, err = staff.DecodeMemory(data)
+	}
+	if err != nil {
+		return withNext(fmt.Errorf("%s, which holds the earlier lists: %w", y.memoryFile, err), "restore it, or delete it and check the owners that the next run lists")
+	}
+	return nil
+}
+
+func (y *staffSync) remember(m staff.Memory) error {
+	data, err := m.Encode()
+	if err == nil {
+		err = store.WriteFile(y.memoryFile, data)
+	}
+	if err != nil {
+		return fmt.Errorf("saving what this run has learnt: %w", err)
+	}
+	store.ShareOwner(y.keyFile, y.memoryFile)
+	y.memory = m
+	return nil
+}
+
+// tellAdmins raises an alert about a failure and about the notices that wait, or else ends the last alert. It returns the failure.
+func (y *staffSync) tellAdmins(ctx context.Context, failure error) error {
+	if ctx.Err() != nil || y.declined {
+		return failure
+	}
+	lines := y.memory.Untold
+	if failure != nil {
+		lines = append([]string{failureLine(failure)}, lines...)
+	}
+	whole, err := y.alert(ctx, strings.Join(lines, "; "))
+	if err != nil {
+		return together(failure, fmt.Errorf("the admins were NOT alerted: %w", err))
+	} else if len(lines) > 0 {
+		y.notef("An alert is on its way to the admins.")
+	}
+	if len(y.memory.Untold) == 0 || failure != nil && !whole {
+		return failure
+	}
+	y.memory.Untold = nil
+	return together(failure, y.remember(y.memory))
+}
+
+// alert repeats a text that stands already, for any device that has missed it. It reports whether all of the text fitted.
+func (y *staffSync) alert(ctx context.Context, text string) (whole bool, _ error) {
+	status, err := y.svc.Status(ctx)
+	if err != nil {
+		return false, err
+	}
+	var last api.Alert
+	for _, a := range status.Alerts {
+		if a.Delegate == y.key.Public() {
+			last = a
+		}
+	}
+	if text != "" {
+		text = fmt.Sprintf("directory sync at %s: %s", status.Name, text)
+	} else if last.Text == "" {
+		return true, nil
+	}
+	if err := y.key.Unlock(); err != nil {
+		return false, err
+	}
+	short := strings.ToValidUTF8(text[:min(len(text), roster.MaxReason)], "")
+	a, err := delegation.SignAlert(y.ledger.Scope(), y.key, max(time.Now().UnixMilli(), last.Serial+1), short)
+	if err != nil {
+		return false, err
+	}
+	return len(text) <= roster.MaxReason, y.svc.Alert(ctx, a)
+}

@@ -1,0 +1,111 @@
+package staff
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// Limits bound what one run may remove, in percent.
+type Limits struct {
+	// Share is of the staff, and of their devices.
+	Share float64
+	// NetworkShare is of the staff's devices in any one network, since a whole clinic may be less than Share.
+	NetworkShare float64
+}
+
+// DefaultLimits allow several times the leavers of an ordinary month's end.
+var DefaultLimits = Limits{Share: 2, NetworkShare: 20}
+
+// However small an organisation is, a run may find so many leavers and remove so many devices, and in any network those of one person.
+const fewPeople, fewDevices, onePersonsDevices = 5, 10, 4
+
+// A loss is what a list would take away.
+type loss struct {
+	limits   Limits
+	register *register
+	// followed counts the devices whose owners the directory knows, by network, and all counts them once.
+	followed map[string]int
+	all      int
+	going    []Device
+}
+
+// count leaves out of the loss a device whose removal an earlier run has passed.
+func (l *loss) count(f Finding, passed bool) {
+	if f.Standing == Unowned || f.Standing == Unknown {
+		return
+	}
+	l.all++
+	for _, network := range f.Networks {
+		l.followed[network]++
+	}
+	if f.Standing == Left && !passed {
+		l.going = append(l.going, f.Device)
+	}
+}
+
+func (l *loss) id() string {
+	people := lists.Map(l.register.departed(), func(p *person) string { return p.ID })
+	keys := lists.SortedSet(lists.Map(l.going, func(d Device) wire.Key { return d.Key }))
+	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), wire.Encode(keys)}).Short()
+}
+
+func over(part, whole int, percent float64) bool { return float64(part)*100 > percent*float64(whole) }
+
+func (l *loss) objections(was, is *Shape) []string {
+	all := []string{}
+	departed := l.register.departed()
+	if missing := lists.Filter(departed, isAbsent); len(missing) > 0 && was != nil && is != nil {
+		if doubt := l.doubtFile(*was, *is); doubt != "" {
+			all = append(all, doubt)
+		}
+	}
+	staff := len(lists.Filter(l.register.before, func(s state) bool { return s == active }))
+	if len(departed) > fewPeople && over(len(departed), staff, l.limits.Share) {
+		all = append(all, fmt.Sprintf("%d of the %d staff have gone since the last run, which is over %v%%", len(departed), staff, l.limits.Share))
+	}
+	if len(l.going) > fewDevices && over(len(l.going), l.all, l.limits.Share) {
+		all = append(all, fmt.Sprintf("it would remove %d of the staff's %d devices, which is over %v%%", len(l.going), l.all, l.limits.Share))
+	}
+	if hit := l.emptiedNetworks(); len(hit) > 0 {
+		all = append(all, fmt.Sprintf("it would remove over %v%% of the staff's devices in %s", l.limits.NetworkShare, lists.Few(hit, 3)))
+	}
+	return all
+}
+
+// doubtFile says why the people whom a file lacks may not have left. CSV marks no end, so only the last file can show that this one stops early.
+func (l *loss) doubtFile(was, is Shape) string {
+	switch last, known := l.register.byID[was.Last]; {
+	case known && l.register.people[last].State == absent:
+		return fmt.Sprintf("the file may be cut short, since it lacks the last row of the one before (%.40q)", strings.TrimPrefix(was.Last, byName))
+	case was.Ended && !is.Ended:
+		return "the file may be cut short, since its last line has no end"
+	case is.Nameless > was.Nameless:
+		return fmt.Sprintf("the file's rows with no owner have gone from %d to %d", was.Nameless, is.Nameless)
+	case !is.Saved.IsZero() && is.Saved.Before(was.Saved):
+		return "the file is older than the one before, which was saved at " + was.Saved.Local().Format(time.DateTime)
+	}
+	return ""
+}
+
+func (l *loss) emptiedNetworks() (hit []string) {
+	owners := map[string][]string{}
+	for _, d := range l.going {
+		for _, network := range d.Networks {
+			owners[network] = append(owners[network], nameKey(d.Owner))
+		}
+	}
+	for _, network := range slices.Sorted(maps.Keys(owners)) {
+		n := len(owners[network])
+		ordinary := n <= onePersonsDevices && len(lists.Set(owners[network])) == 1
+		if !ordinary && over(n, l.followed[network], l.limits.NetworkShare) {
+			hit = append(hit, fmt.Sprintf("%s (%d of %d)", network, n, l.followed[network]))
+		}
+	}
+	return hit
+}

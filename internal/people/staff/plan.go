@@ -1,0 +1,137 @@
+package staff
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// A Standing is what the directory makes of a device's owner.
+type Standing string
+
+// Only the devices of those who have Left are removed.
+const (
+	Employed Standing = "employed"
+	Left     Standing = "left"
+	Unowned  Standing = "no-owner"
+	Unknown  Standing = "never-in-directory"
+	Renamed  Standing = "renamed"
+	// Unstarted is an account that has been disabled ever since it appeared.
+	Unstarted Standing = "not-started"
+	// HandedOn is a name that a leaver had at the last run, and that another account has.
+	HandedOn Standing = "name-reused"
+	// Doubtful is a name that may mean a leaver, or someone who stays.
+	Doubtful Standing = "doubtful"
+	// Beyond marks a leaver's device that the delegate may not remove.
+	Beyond Standing = "beyond-delegate"
+)
+
+var meanings = map[Standing]string{
+	Left:      "has left",
+	Unowned:   "no owner",
+	Unknown:   "the directory has never had this owner",
+	Renamed:   "the account has another name now",
+	Unstarted: "the account has never been enabled",
+	HandedOn:  "a leaver had this name, and another account has it now",
+	Doubtful:  "the owner may have left, or may be listed under another name",
+}
+
+// A Device is a member of the mesh.
+type Device struct {
+	Name     string   `json:"name"`
+	Key      wire.Key `json:"key"`
+	Owner    string   `json:"owner"`
+	Networks []string `json:"networks"`
+}
+
+// A Finding is a device whose owner is not plainly among the staff.
+type Finding struct {
+	Device
+	Standing Standing `json:"standing"`
+	Why      string   `json:"why"`
+}
+
+// NeedsAPerson reports whether the device stays although its owner may have left.
+func (f Finding) NeedsAPerson() bool { return f.Standing == Doubtful || f.Standing == Beyond }
+
+// A Plan is what one run is to do.
+type Plan struct {
+	// ID is the same for as long as the same people have left, and the same devices are to go.
+	ID string `json:"id"`
+	// Staff counts those who work now.
+	Staff  int       `json:"staff"`
+	Remove []Finding `json:"remove"`
+	Keep   []Finding `json:"left_alone"`
+	// Objections say why the list may be broken. With any, nothing is to be done until a person accepts the plan.
+	Objections []string `json:"objections"`
+	// RestsOnAbsence means that someone who worked at the last run is not in the list at all.
+	RestsOnAbsence bool `json:"-"`
+	// Memory is for the next run, if this plan is carried out.
+	Memory Memory `json:"-"`
+}
+
+// Compare makes a plan. Removable says why a leaver's device is beyond the delegate, if it is.
+func Compare(m Memory, l List, devices []Device, limits Limits, removable func(wire.Key) error) (Plan, error) {
+	owners := lists.Map(devices, func(d Device) string { return nameKey(d.Owner) })
+	owned := lists.Set(owners)
+	r := newRegister(m, l, func(name string) bool { return owned[name] })
+	p := Plan{Remove: []Finding{}, Keep: []Finding{}, Memory: Memory{People: r.people, File: l.File, Going: map[wire.Key]Asking{}}}
+	for _, person := range r.people {
+		if person.State == active && len(person.Names) > 0 {
+			p.Staff++
+		}
+	}
+	if p.Staff == 0 {
+		return p, ErrEmpty
+	}
+	loss := loss{limits: limits, register: r, followed: map[string]int{}}
+	for i, d := range devices {
+		standing := r.standing(owners[i])
+		f := Finding{d, standing, meanings[standing]}
+		if standing == Left {
+			if err := removable(d.Key); err != nil {
+				f.Standing, f.Why = Beyond, fmt.Sprint("has left, but ", err)
+			}
+		}
+		_, passed := m.Going[d.Key]
+		switch loss.count(f, passed); f.Standing {
+		case Left:
+			p.Remove, p.Memory.Going[d.Key] = append(p.Remove, f), m.Going[d.Key]
+		case Employed:
+		default:
+			p.Keep = append(p.Keep, f)
+		}
+	}
+	byOwner := func(a, b Finding) int {
+		return cmp.Or(cmp.Compare(a.Standing, b.Standing), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
+	}
+	slices.SortFunc(p.Remove, byOwner)
+	slices.SortFunc(p.Keep, byOwner)
+	p.Objections, p.ID = loss.objections(m.File, l.File), loss.id()
+	p.RestsOnAbsence = slices.ContainsFunc(r.departed(), isAbsent)
+	p.notice(m)
+	return p, nil
+}
+
+// notice has the admins told once of each owner whom no run could ever find to have left. So a mistyped owner,
+// or a leaver who was forgotten with a lost memory, keeps no device unseen.
+func (p *Plan) notice(m Memory) {
+	noted, seen, fresh := lists.Set(m.Noted), map[string]bool{}, map[Standing][]string{}
+	for _, f := range p.Keep {
+		mark := string(f.Standing) + " " + nameKey(f.Owner)
+		if seen[mark] || !slices.Contains([]Standing{Unknown, Unstarted, Renamed, HandedOn}, f.Standing) {
+			continue
+		}
+		if seen[mark], p.Memory.Noted = true, append(p.Memory.Noted, mark); !noted[mark] {
+			fresh[f.Standing] = append(fresh[f.Standing], fmt.Sprintf("%.40q", f.Owner))
+		}
+	}
+	p.Memory.Untold = slices.Clone(m.Untold)
+	for _, standing := range slices.Sorted(maps.Keys(fresh)) {
+		p.Memory.Untold = append(p.Memory.Untold, fmt.Sprintf("check the devices of %s, which are left alone: %s", lists.Few(fresh[standing], 3), meanings[standing]))
+	}
+}

@@ -1,0 +1,151 @@
+package staff
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+)
+
+// A register is everyone whom the directory has ever had, brought up to date with one list.
+type register struct {
+	people []person
+	// before holds the state that each of the people had at the last run. It is shorter if some are new.
+	before []state
+	byID   map[string]int
+	// holders gives the people who have, or ever had, a name.
+	holders map[string][]int
+}
+
+// newRegister is told which names own devices. At the first run, those are the disabled accounts that must once have been in use.
+func newRegister(m Memory, l List, owns func(name string) bool) *register {
+	r := &register{people: slices.Clone(m.People), byID: make(map[string]int, len(l.Accounts)), holders: make(map[string][]int, len(l.Accounts))}
+	for i := range r.people {
+		p := &r.people[i]
+		r.before, r.byID[p.ID], p.State = append(r.before, p.State), i, absent
+	}
+	for _, a := range l.Accounts {
+		r.enter(a)
+	}
+	for i := range r.people {
+		p := &r.people[i]
+		if len(m.People) == 0 && p.State == unstarted && slices.ContainsFunc(p.Names, owns) {
+			p.State = shut
+		}
+		for _, name := range slices.Concat(p.Names, p.Former) {
+			r.holders[name] = append(r.holders[name], i)
+		}
+	}
+	r.findLookalikes()
+	return r
+}
+
+// enter takes one account. Of two entries for the same person, an active one counts.
+func (r *register) enter(a Account) {
+	id := a.identity()
+	i, known := r.byID[id]
+	if !known {
+		i, r.byID[id] = len(r.people), len(r.people)
+		r.people = append(r.people, person{ID: id})
+	}
+	p := &r.people[i]
+	if p.State == absent {
+		p.Names, p.Former, p.Like = nil, slices.Concat(p.Former, p.Names), ""
+	}
+	for _, name := range lists.Map(a.Names, nameKey) {
+		if name != "" && !slices.Contains(p.Names, name) {
+			p.Names, p.Former = append(p.Names, name), slices.DeleteFunc(p.Former, func(former string) bool { return former == name })
+		}
+	}
+	switch {
+	case a.Active:
+		p.State = active
+	case i < len(r.before) && r.before[i] != unstarted:
+		p.State = max(p.State, shut)
+	default:
+		p.State = max(p.State, unstarted)
+	}
+}
+
+// worked reports whether a person was active at the last run.
+func (r *register) worked(i int) bool { return i < len(r.before) && r.before[i] == active }
+
+// employed reports whether an active account has a name now.
+func (r *register) employed(name string) bool {
+	return slices.ContainsFunc(r.holders[name], func(i int) bool { return r.people[i].State == active && slices.Contains(r.people[i].Names, name) })
+}
+
+// departed returns those who worked at the last run, and under none of their names do now.
+func (r *register) departed() (people []*person) {
+	for i, was := range r.before {
+		if p := &r.people[i]; was == active && p.State != active && !slices.ContainsFunc(p.Names, r.employed) {
+			people = append(people, p)
+		}
+	}
+	return people
+}
+
+func isAbsent(p *person) bool { return p.State == absent }
+
+// findLookalikes marks those who have gone from the list just as a name like theirs has come.
+func (r *register) findLookalikes() {
+	gone := map[string][]*person{}
+	for _, p := range lists.Filter(r.departed(), isAbsent) {
+		for _, name := range p.Names {
+			for _, form := range outlines(name) {
+				gone[form] = append(gone[form], p)
+			}
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	for i, newcomer := range r.people {
+		if newcomer.State != active || r.worked(i) {
+			continue
+		}
+		for _, name := range newcomer.Names {
+			for _, form := range outlines(name) {
+				for _, p := range gone[form] {
+					p.Like = name
+				}
+			}
+		}
+	}
+}
+
+// standing says what the directory makes of an owner.
+func (r *register) standing(name string) Standing {
+	if name == "" {
+		return Unowned
+	}
+	count := map[Standing]int{}
+	var hadIt, hasIt bool // among accounts with an ID, since no other can be told from its namesake
+	for _, i := range r.holders[name] {
+		switch p := r.people[i]; {
+		case p.State == active && slices.Contains(p.Names, name):
+			count[Employed]++
+			hasIt = hasIt || p.identified()
+		case p.State == active:
+			count[Renamed]++
+		case p.State == unstarted:
+			count[Unstarted]++
+		case p.State == absent && slices.ContainsFunc(append(lists.Without(p.Names, []string{name}), p.Like), r.employed): // as in a directory that was built afresh
+			count[Doubtful]++
+		default:
+			count[Left]++
+			hadIt = hadIt || r.worked(i) && p.identified()
+		}
+	}
+	switch {
+	case hadIt && hasIt:
+		return HandedOn
+	case count[Employed] > 0:
+		return Employed
+	case len(count) > 1:
+		return Doubtful
+	}
+	for only := range count {
+		return only
+	}
+	return Unknown
+}

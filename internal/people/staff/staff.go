@@ -1,0 +1,82 @@
+// Package staff reads a staff directory, and works out which devices belong to people who have left.
+//
+// A directory names those who are there, so a leaver and a row that an export has lost look alike. The package
+// therefore compares each list with its Memory of the earlier ones, and objects to one that has lost too much.
+package staff
+
+import (
+	"errors"
+	"strings"
+	"time"
+	"unicode"
+
+	"golang.org/x/text/cases"
+
+	"qmesh/internal/people/search"
+)
+
+// MaxAccounts bounds one list.
+const MaxAccounts = 1_000_000
+
+// ErrEmpty refuses a list in which nobody works. No one can override that.
+var ErrEmpty = errors.New("the list has no current staff")
+
+// An Account is one entry of a directory.
+type Account struct {
+	// ID outlasts a change of name. It is empty if the directory gives none.
+	ID string
+	// Names holds all that a device's owner may be written as.
+	Names  []string
+	Active bool
+}
+
+// A List is what a directory says at one time.
+type List struct {
+	Accounts []Account
+	// File is nil for a server, whose protocol says when a list is complete.
+	File *Shape
+}
+
+// A Shape is what shows whether a file is as whole as the one before it.
+type Shape struct {
+	// Last identifies the last of its accounts to appear.
+	Last string `json:"last"`
+	// Ended means that its last line has a line end.
+	Ended bool `json:"ended"`
+	// Nameless counts the rows with no owner.
+	Nameless int `json:"nameless"`
+	// Saved is zero if it is not known.
+	Saved time.Time `json:"saved"`
+}
+
+// byName starts the identity of an account with no ID.
+const byName = "name:"
+
+func (a Account) identity() string {
+	if a.ID != "" {
+		return a.ID
+	}
+	return byName + nameKey(a.Names[0])
+}
+
+// nameKey is the same for all spellings that mean one person. Accents count, since José and Jose may be two.
+func nameKey(name string) string {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' }) { // which is ten times as quick
+		return strings.ToLower(name)
+	}
+	return search.Tidy(cases.Fold().String(search.Tidy(name)))
+}
+
+// outlines returns what is left of a name after the things that exports do to one: losing
+// its accents, punctuation, leading zeros or domain, or reading it in the wrong encoding.
+func outlines(name string) (forms []string) {
+	name, _, _ = strings.Cut(name[strings.LastIndex(name, `\`)+1:], "@")
+	ascii := strings.Map(func(r rune) rune { return min(r, unicode.MaxASCII) }, name)
+	for _, form := range []string{search.Fold(name), ascii} {
+		words := strings.FieldsFunc(form, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+		if form = strings.TrimLeft(strings.Join(words, ""), "0"); form != "" {
+			forms = append(forms, form)
+		}
+	}
+	return forms
+}

@@ -1,0 +1,80 @@
+# Cutting leavers off by a directory
+
+## The problem
+
+Far more devices leave with their owners than are stolen, and a model that played the co-op's IT lead had to write a script for them. That script had one `remove --owner` for each leaver, and took 41 s for 20.
+A directory names those who are there. So a leaver looks just like a row that an export has lost, and a removed key never returns. Both mistakes cost: a false leaver stops care, and a missed one keeps patients' records.
+
+## What counts as having left
+
+| rule | what goes wrong |
+|---|---|
+| The owner is not in the list | The first run removes every device of "Front desk", of a vendor, and of each mistyped name |
+| Only disabled accounts | Many directories delete, and most exports list only current staff |
+| **Disabled, or in an earlier list and not in this one** | It needs a memory, which can be lost. Kept |
+
+The memory is a file beside the delegate's key. The log was no place for it: it would put every employee's name on every laptop.
+A lost memory fails safe for care, and silently keeps whoever left meanwhile. Refusing to start without one would have needed a flag at every first run, which a timer would then carry for ever.
+One rule covers it: **the admins hear once of each owner whom the directory has never had.** That also catches a restored memory, and a helpdesk's typing mistake, which keeps a leaver just as well.
+
+Disabled accounts hid a trap. Active Directory's accounts are often made, disabled, before a first day, and the laptop is enrolled that week. So an account that appears disabled has not left. The first run cannot know, and takes those that own devices for leavers, under the limits.
+
+## Names
+
+Case, spacing and Unicode's composition are ignored. Accents are not, since José and Jose may both work there. An export that starts to drop accents would then remove the few people who have them, which is under any share.
+So when one name goes in the run in which a like one comes, the device stays and the admins are asked. The same rule covers `00412` saved as `412`, a changed mail domain, and UTF-8 read as Latin-1.
+
+A server's accounts have ids, so a rename is seen as one. A file can have a column for them. A plain `id` is not read: if it is a row's number, each leaver passes for renamed.
+
+**Found by the random test.** After a directory is built afresh, all ids are new. Someone who had been renamed earlier then lost the devices recorded under the old name, because the only account that ever had that name was gone. Such a name is now in doubt.
+
+## A file that is cut short
+
+CSV marks no end.
+
+| guard | why not, or why |
+|---|---|
+| Demand a final line end | Many programs write none, and an exporter that dies has written whole lines |
+| Demand a last row with a count | No exporter writes one |
+| The share alone | A file sorted by clinic loses its last clinic, which is 0.7% of the co-op |
+| **The last row of the previous file must be there** | Kept. It stops a real leaver once in as many times as there are staff, and a person then accepts the plan |
+
+A test cuts three files at every byte. Its first run failed on a file whose last row repeated its first, so the mark is now the last account to appear.
+The guard is blind to an export that changes its order and is cut at a line's end, in the same run. Only the shares hold then.
+
+## The shares
+
+One share was the first design. A clinic is 0.7% of the devices, and a month's end may be 1%, so no single figure parts them. There is one for each network too. It counts only devices whose owners the directory knows: ten staff laptops among sixty shared machines would otherwise all go as 14%.
+
+The override is the id of a plan, and not `--force`, which would end up in the timer. Devices that have passed the limits are remembered before any is asked for, so a run that is killed is finished by the next with no second override.
+
+## Who hears of a refusal
+
+| way | why not, or why |
+|---|---|
+| The exit code, and the journal | Nobody reads the journal of a timer that has worked for a year |
+| The webhook of the sync's own daemon | Most daemons have none, so the default would be silence |
+| A report | It names a device, and approving it removes that device |
+| **An alert signed by the delegate, and flooded** | Kept. There is one for each delegate, so a device holds at most 16, in memory. A healthy mesh sends none |
+
+A heartbeat would also catch a sync machine that is dead. It would flood every device every 15 minutes to say that nothing is wrong, and was not built.
+
+## Uses
+
+A request spends its uses even if no agent answers. At a run every 15 minutes, a weekend without agents would spend 192 for each device. A run now follows its own open requests, and doubles its pause for each device, which makes about ten on the first day.
+Asking for one device as a probe was the first idea. A device that the agents refuse would then have held up every other.
+
+## Figures
+
+`BenchmarkDirectorySync`, on two cores that also ran slapd, the daemon and five agents. Each is the mean of three runs, or two at 100,000, until the last device is barred.
+
+| staff and devices | source | no leaver | one | 150 |
+|---|---|---|---|---|
+| 10,000 | CSV | 0.18 s | 0.55 s | 1.5 s |
+| 10,000 | LDAP | 0.74 s | 1.8 s | 2.5 s |
+| 100,000 | CSV | 1.1 s | 2.2 s | 4.2 s |
+| 100,000 | LDAP | 5.0 s | 12 s | 15 s |
+
+A server is read twice when a removal rests on someone's absence, because pages are no snapshot, and can miss an account that is moved meanwhile.
+
+**A wrong guess.** The first run of the benchmark took 10 s for one leaver, which looked like the agents' cost. Its voucher had imported its log, so it counted as restored, and the agents waited their 8 s. `BenchmarkHelpdesk` had stopped working for the same reason.
