@@ -154,7 +154,8 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		if !s.Reply || among(s.Items, abridgedItem) { // it will ask for any list that it lacks
 			b = abridge(b)
 		}
-		r.serve(from, Frame(KindUrgent, abridgeFor(b, s.Items).EncodeUrgent()), false)
+		b = abridgeFor(b, s.Items)
+		r.serve(from, r.formFor(l, s.Length, newOutgoing(KindUrgent, b.EncodeUrgent(), &b)), false)
 	}
 	return nil
 }

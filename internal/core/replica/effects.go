@@ -45,6 +45,8 @@ type Effects struct {
 // An Urgent is a message for every member's Receive.
 type Urgent struct {
 	Body []byte
+	// Brief is the same order packed, or nil. It is best for the first copies, but a device whose membership differs cannot read it.
+	Brief []byte
 	// From is the peer that brought the news, or the device itself.
 	From wire.Key
 	// Old means that From is ahead of this device, so the vouchers have had the news.

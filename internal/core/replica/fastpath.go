@@ -9,6 +9,8 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/keypack"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
@@ -37,9 +39,9 @@ type Bar struct {
 	Keys []wire.Key
 	// Proof holds the orders and certificates that remove them.
 	Proof chain.Bundle
-	// Body is the message that passes the orders on, if that is for the caller to do.
-	Body   []byte
-	Events []view.Event
+	// Body is the message that passes the orders on, if that is for the caller to do. Brief is Urgent.Brief.
+	Body, Brief []byte
+	Events      []view.Event
 
 	// The rest is set by Receive.
 	From wire.Key
@@ -47,6 +49,14 @@ type Bar struct {
 	// Done means that nothing is left for the replica but to write the orders down: every key that they
 	// name is barred, and the caller passes them on. It may then Obey just before its next call, or at Due.
 	Done bool
+}
+
+// Urgent is what the caller passes on.
+func (b Bar) Urgent() Urgent { return Urgent{Body: b.Body, Brief: b.Brief, From: b.From, Bars: b.Keys} }
+
+// Passes reports whether that is all of some message.
+func (b Bar) Passes(body []byte) bool {
+	return slices.Equal(b.Body, body) || slices.Equal(b.Brief, body)
 }
 
 // Due is when the replica begins to sync a bar's orders, however soon it has obeyed them.
@@ -82,7 +92,7 @@ func (l *FastPath) Publish(e *Effects) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, u := range e.Urgent {
-		l.held.add(u.Body)
+		l.hold(u)
 	}
 	e.Urgent = slices.DeleteFunc(e.Urgent, func(u Urgent) bool {
 		return len(u.Bars) > 0 && !slices.ContainsFunc(u.Bars, func(key wire.Key) bool { return !l.ahead[key] })
@@ -99,6 +109,12 @@ func (l *FastPath) Publish(e *Effects) {
 	maps.DeleteFunc(l.ahead, func(key wire.Key, _ bool) bool { return e.View.IsBarred(key) })
 	l.judge, l.lists = e.Judge, e.lists
 	l.show(e.View)
+}
+
+func (l *FastPath) hold(u Urgent) {
+	if l.held.add(u.Body); u.Brief != nil {
+		l.held.add(u.Brief)
+	}
 }
 
 func (l *FastPath) show(v *view.View) {
@@ -127,11 +143,19 @@ func (l *FastPath) Holds(body []byte) bool {
 // afterwards, it is still for the replica to receive, which names any refusal.
 func (l *FastPath) Receive(now clock.Time, from wire.Key, body []byte, arrival Arrival) (bar Bar, closed bool) {
 	kind, payload, err := Unframe(body)
-	if err != nil || kind != KindUrgent || !l.admits(now, from) {
+	if err != nil || kind.Unpacked() != KindUrgent || !l.admits(now, from) {
 		return Bar{}, false
 	}
-	b, more, err := chain.ReadOrders(payload)
-	b, added, lacked := l.knownLists().expand(b)
+	members, held := l.known()
+	if kind != KindUrgent {
+		payload, err = keypack.Unpack(payload, dictionary(members, nil), MaxMessage)
+	}
+	var b chain.Bundle
+	var more bool
+	if err == nil {
+		b, more, err = chain.ReadOrders(payload)
+	}
+	b, added, lacked := held.expand(b)
 	more = more || lacked != nil
 	var asItCame []byte
 	if !more && b.Log == l.scope.Log {
@@ -143,7 +167,7 @@ func (l *FastPath) Receive(now clock.Time, from wire.Key, body []byte, arrival A
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(bar.Keys) == 0 {
-		cost := time.Duration(len(body)+added*len(wire.Key{})) * costOfFastPathByte
+		cost := time.Duration(max(len(body), len(payload))+added*len(wire.Key{})) * costOfFastPathByte
 		if err != nil {
 			cost += costOfRefusal
 		}
@@ -155,10 +179,10 @@ func (l *FastPath) Receive(now clock.Time, from wire.Key, body []byte, arrival A
 	return bar, closed
 }
 
-func (l *FastPath) knownLists() keyLists {
+func (l *FastPath) known() (*roster.Roster, keyLists) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.lists
+	return l.view.Roster, l.lists
 }
 
 func (l *FastPath) admits(now clock.Time, from wire.Key) bool {
@@ -173,7 +197,7 @@ func (l *FastPath) Take(b chain.Bundle, arrival Arrival) (Bar, error) { return l
 // take passes on the message that held just b, if there is one and all of it was needed.
 func (l *FastPath) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	l.mu.Lock()
-	v, judge := l.view, l.judge
+	v, judge, held := l.view, l.judge, l.lists
 	l.mu.Unlock()
 	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || judge == nil || v.Position < b.Under {
 		return Bar{}, nil
@@ -183,12 +207,21 @@ func (l *FastPath) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, erro
 		return Bar{}, err
 	}
 	bar := Bar{Proof: proof}
-	switch whole := len(proof.Removals) == len(b.Removals) && slices.EqualFunc(proof.Orders, b.Orders, chain.Order.Equal); {
-	case arrival == Repair:
-	case body != nil && whole && proof.Locks == nil:
-		bar.Body = body
-	default:
-		bar.Body = Frame(KindUrgent, abridge(proof).EncodeUrgent())
+	if arrival == Hot {
+		whole := len(proof.Removals) == len(b.Removals) && slices.EqualFunc(proof.Orders, b.Orders, chain.Order.Equal)
+		switch kind, _, _ := Unframe(body); { // it has no kind if there is none
+		case !whole, proof.Locks != nil:
+		case kind == KindUrgent:
+			bar.Body = body
+		case len(body) <= maxBrief:
+			bar.Brief = body
+		}
+		if bar.Body == nil {
+			bar.Body = Frame(KindUrgent, abridge(proof).EncodeUrgent())
+		}
+		if bar.Brief == nil {
+			bar.Brief = briefOf(proof, v.Roster, held)
+		}
 	}
 
 	l.mu.Lock()
@@ -204,7 +237,7 @@ func (l *FastPath) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, erro
 	}
 	l.show(l.view)
 	if arrival == Hot {
-		l.held.add(bar.Body)
+		l.hold(bar.Urgent())
 	}
 	return bar, nil
 }

@@ -20,6 +20,8 @@ type link struct {
 	following, followed bool
 	// deskUntil is when a follower that has brought news goes back to getting batches.
 	deskUntil time.Duration
+	// wholeUntil is when the peer may be sent packed messages again.
+	wholeUntil time.Duration
 
 	claim
 	comparison

@@ -30,7 +30,7 @@ func (r *Replica) lodge(fresh chain.Bundle) {
 	for _, date := range lists.Filter(fresh.Withdrawals, r.ledger.Idle) {
 		pack(&p, &p.Withdrawals, date)
 	}
-	body, roster := r.pushMessage(p.Bundle), r.ledger.Roster()
+	body, roster := r.pushMessage(p.Bundle).whole, r.ledger.Roster()
 	others := slices.DeleteFunc(roster.Anchors(r.self), func(key wire.Key) bool { return key == r.feed || r.isBarred(key) })
 	for _, key := range others[:min(len(others), roster.Authority().M())] {
 		r.sendDirect(key, body)

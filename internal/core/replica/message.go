@@ -46,7 +46,15 @@ const (
 	KindInterest
 	// KindChallenge carries a challenge.Message. A release that does not know it loses nothing else.
 	KindChallenge
+	// KindUnread says that the sender could not read a packed message.
+	KindUnread
 )
+
+// packedKind is added to the kind of a message whose payload is packed: see package keypack.
+const packedKind Kind = 0x80
+
+// Unpacked returns the kind that a message has once it is unpacked.
+func (k Kind) Unpacked() Kind { return k &^ packedKind }
 
 // Frame makes a message.
 func Frame(k Kind, payload []byte) []byte {

@@ -55,6 +55,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	moved := r.length() != length
 	r.next.Vital = r.next.Vital || length > 0 && takesAway(news)
 	r.v.noteRemovals(news)
+	r.reviewPacking(news.Accepted)
 	r.held.valid, r.stepAt = false, r.now.Boot
 	r.haste = max(r.haste, r.hasteOf(from, news, moved))
 
@@ -68,7 +69,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
-		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
+		u := Urgent{Body: Frame(KindUrgent, payload), Brief: briefOf(b, r.ledger.Roster(), r.lists), From: from, Old: l != nil && l.length > length}
 		if len(b.Proofs)+len(news.Suspended) == 0 {
 			u.Bars = news.Barred
 		}
@@ -76,7 +77,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 			u.Suspends = news.Suspended
 		}
 		r.next.Urgent = append(r.next.Urgent, u)
-		if anyOrder(b, isLong) {
+		if u.Brief == nil && anyOrder(b, isLong) {
 			r.offerOnLinks(u.Body, from)
 		}
 		r.handIn(u)

@@ -46,7 +46,7 @@ func (r *Replica) lacksOneSignature(key wire.Key) bool {
 
 // pushOutcomes reads them from the ledger, so it passes on no signature that has been withdrawn meanwhile.
 func (r *Replica) pushOutcomes() {
-	var body []byte
+	var body *outgoing
 	whole := true
 	for _, l := range r.links {
 		if !l.member || !l.followed || !r.onlyOutcomes(l) {

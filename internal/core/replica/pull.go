@@ -225,7 +225,11 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 	if l := r.link(from); l != nil && m.Holds.Length < r.length() { // it could not verify them from there
 		l.piecesSent = 0
 	}
-	r.serve(from, Frame(KindAnswer, wire.Encode(reply)), m.Direct)
+	if out := newOutgoing(KindAnswer, wire.Encode(reply), &reply.Objects); m.Direct {
+		r.serve(from, out.whole, true)
+	} else {
+		r.serve(from, r.formFor(r.link(from), m.Holds.Length, out), false)
+	}
 	return nil
 }
 

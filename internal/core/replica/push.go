@@ -80,7 +80,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 		l.deskUntil = r.now.Boot + deskFor
 	}
 	announce := o == pulled || news.Jumped
-	body, forLight := sync.OnceValue(func() []byte { return r.pushMessage(news.Fresh) }), r.noteOutcomes(news)
+	body, forLight := sync.OnceValue(func() *outgoing { return r.pushMessage(news.Fresh) }), r.noteOutcomes(news)
 	for _, l := range r.links {
 		switch {
 		case !l.member || l.peer == from:
@@ -172,7 +172,7 @@ func (r *Replica) batches(l *link) bool {
 }
 
 func (r *Replica) pushBatch(except wire.Key) {
-	var body []byte
+	var body *outgoing
 	for _, l := range r.links {
 		if l.peer != except && r.batches(l) && !r.onlyOutcomes(l) {
 			if body == nil {
@@ -186,20 +186,21 @@ func (r *Replica) pushBatch(except wire.Key) {
 }
 
 // pushBatchTo also gives the group secret, which was no use without the batch's seal.
-func (r *Replica) pushBatchTo(l *link, body []byte) {
+func (r *Replica) pushBatchTo(l *link, body *outgoing) {
 	r.push(l, body, maxBatch)
 	if r.secretHeld {
 		r.v.ring.Give(l.peer)
 	}
 }
 
-func (r *Replica) pushMessage(b chain.Bundle) []byte {
+func (r *Replica) pushMessage(b chain.Bundle) *outgoing {
 	b.Log = r.cfg.Scope.Log
-	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: abridge(r.ledger.Qualify(b)).Wrapped()}))
+	b = abridge(r.ledger.Qualify(b))
+	return newOutgoing(KindPush, wire.Encode(push{Length: r.length(), Objects: b.Wrapped()}), &b)
 }
 
-func (r *Replica) push(l *link, body []byte, limit int) {
-	if len(body) <= limit {
+func (r *Replica) push(l *link, m *outgoing, limit int) {
+	if body := r.formFor(l, l.length, m); len(body) <= limit {
 		r.send(l.peer, body)
 	} else {
 		r.summarise(l, false)

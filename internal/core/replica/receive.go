@@ -39,14 +39,14 @@ func (r *Replica) Receive(now clock.Time, from wire.Key, body []byte) error {
 	if err == nil && kind == KindUrgent && r.urgent.has(payload) {
 		return wire.ErrReplayed
 	}
-	if refusal := r.admit(from, kind); refusal != nil {
+	if refusal := r.admit(from, kind.Unpacked()); refusal != nil {
 		return refusal
 	}
 	r.startMeter()
 	if err == nil {
 		err = r.dispatch(from, kind, payload)
 	}
-	r.charge(from, kind, len(body), err)
+	r.charge(from, kind.Unpacked(), len(body), err)
 	if kind != KindUrgent {
 		r.finish()
 	}
@@ -73,7 +73,7 @@ func (r *Replica) admit(from wire.Key, kind Kind) error {
 // fromStranger reports whether a linked stranger, with or without a pass, may send a message of this kind.
 func (k Kind) fromStranger(pass bool) bool {
 	switch k {
-	case KindDigest, KindSummary, KindPush, KindAnswer, KindSlice, KindPass, KindInterest:
+	case KindDigest, KindSummary, KindPush, KindAnswer, KindSlice, KindPass, KindInterest, KindUnread:
 		return true
 	case KindUrgent, KindPull, KindWithdrawals, KindVoucher:
 		return pass
@@ -106,6 +106,11 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 		return decodeFor(r.receivePass, from, payload)
 	case KindChallenge:
 		return decodeFor(r.receiveChallenges, from, payload)
+	case KindUrgent | packedKind, KindPush | packedKind, KindAnswer | packedKind:
+		return r.receivePacked(from, kind.Unpacked(), payload)
+	case KindUnread:
+		r.receiveUnread(from)
+		return nil
 	case KindVoucher:
 		r.stepAt = r.now.Boot
 		return r.v.receive(r.now, from, payload)

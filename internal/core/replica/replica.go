@@ -74,6 +74,7 @@ type Replica struct {
 	limits
 	lightness
 	offers
+	packing
 	pieces                 pieces
 	briefing               briefing
 	pastGateways           pastGateways
@@ -124,6 +125,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.savedAtSync = r.Saved()
 	r.refreshMembers()
 	r.reviewLists()
+	r.reviewPacking(nil)
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256
 	if err := openVouching(r); err != nil {
@@ -143,6 +145,7 @@ func (r *Replica) Tick(now clock.Time) {
 		r.compare()
 		r.rest()
 		r.reviewLists()
+		r.reviewPacking(nil)
 		r.forgive(now.Boot)
 	}
 	r.finish()

@@ -16,7 +16,7 @@ func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
 	if words := r.pressing(news.Fresh.Withdrawals); len(words) > 0 {
 		r.unsyncedWords++
 		r.afterSync(func() { r.unsyncedWords-- })
-		body := Frame(KindWithdrawals, wire.Encode(words))
+		body := &outgoing{whole: Frame(KindWithdrawals, wire.Encode(words))}
 		for _, l := range r.links {
 			if l.member && l.peer != from {
 				r.push(l, body, maxPush)

@@ -37,6 +37,17 @@ func (r *Roster) Has(key wire.Key) bool {
 	return ok
 }
 
+// AppendKeysLike appends the members' keys that begin with the same bits as key. Those must be at least trie.Bits.
+func (r *Roster) AppendKeysLike(keys []wire.Key, key wire.Key, bits int) []wire.Key {
+	place := memberSchema.Place(key[:])
+	for c := r.sets[memberSet].Leaf(place); c.Next(); {
+		if (memberSchema.Place(c.Record[memberSchema.Skip:])^place)>>(64-bits) == 0 {
+			keys = append(keys, keyOf(c.Record))
+		}
+	}
+	return keys
+}
+
 // decoded finds a member that has been looked up before, as a device's peers have, with no scan of its leaf.
 func (r *Roster) decoded(key wire.Key) (*Member, bool) {
 	if r.recent == nil {

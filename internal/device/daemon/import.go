@@ -111,7 +111,8 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 
 func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bundle) error {
 	bar, _ := d.fastPath.Take(b, replica.Hot) // the replica names any refusal
-	d.proclaim(d.id.Key().Public(), bar)
+	bar.From = d.id.Key().Public()
+	d.proclaim(bar)
 	if !d.metered(func(r *replica.Replica, now clock.Time) {
 		d.owed.log = append(d.owed.log, bar.Events...)
 		r.ImportPiece(now, in, b, bar)

@@ -56,6 +56,7 @@ func (d *Daemon) takeRepairs(from wire.Key, body []byte) {
 // classOf goes by a message's kind and its sender, since nothing in it has been verified.
 func (d *Daemon) classOf(from wire.Key, body []byte) class {
 	kind, _, _ := replica.Unframe(body) // the replica names any refusal
+	kind = kind.Unpacked()
 	switch v, around := d.View(), d.around.Load(); {
 	case !v.Known(from):
 		return rest

@@ -23,7 +23,7 @@ func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (held bool) {
 	}
 	bar, closed := d.fastPath.Receive(d.cfg.Clock.Now(), from, body, replica.Hot)
 	d.enforce(bar)
-	if !slices.Equal(bar.Body, body) {
+	if !bar.Passes(body) {
 		d.enqueue(from, body)
 	}
 	return closed
@@ -35,7 +35,7 @@ func (d *Daemon) enforce(bar replica.Bar) {
 	if len(bar.Keys) == 0 {
 		return
 	}
-	d.proclaim(bar.From, bar)
+	d.proclaim(bar)
 	first := d.unobeyed.add(bar) // only a quorum of admins can cause one of these
 	switch {
 	case !bar.Done:
@@ -76,21 +76,25 @@ func (q *barQueue) take() (bars []replica.Bar) {
 }
 
 // proclaim is the part of enforce that needs no replica.
-func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
+func (d *Daemon) proclaim(bar replica.Bar) {
 	stamp := d.cfg.Clock.Now().Wall
 	if bar.Body != nil && d.mesh != nil {
-		d.spread(replica.Urgent{Body: bar.Body, From: from, Bars: bar.Keys})
+		d.spread(bar.Urgent())
 	}
 	for i := range bar.Events {
-		bar.Events[i].Time, bar.Events[i].From = stamp, from
+		bar.Events[i].Time, bar.Events[i].From = stamp, bar.From
 		d.announce(bar.Events[i])
 	}
 }
 
 func (d *Daemon) spread(u replica.Urgent) {
-	if u.Body = d.outgoing(wire.Key{}, u.Body); u.Body != nil {
-		d.mesh.Spread(overlay.Order(u))
+	switch body := d.outgoing(wire.Key{}, u.Body); {
+	case body == nil:
+		return
+	case !slices.Equal(body, u.Body):
+		u.Body, u.Brief = body, nil
 	}
+	d.mesh.Spread(overlay.Order(u))
 }
 
 // publish puts a view in force.

@@ -36,7 +36,7 @@ func edit(body []byte, kind replica.Kind, change func(fields)) []byte {
 // Is reports whether body is a message of one of some kinds.
 func Is(body []byte, kinds ...replica.Kind) bool {
 	kind, _, err := replica.Unframe(body)
-	return err == nil && slices.Contains(kinds, kind)
+	return err == nil && slices.Contains(kinds, kind.Unpacked())
 }
 
 // Boast returns a summary that claims a far longer log than anyone's, so that its receiver pulls.

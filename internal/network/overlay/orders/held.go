@@ -20,6 +20,8 @@ const ManyKeys = 128
 // An Order is an order or a proof that is new to a device.
 type Order struct {
 	Body []byte
+	// Brief is a short form that holds its whole list of keys, or nil. Nearly every device can read it, but a repair does not count on that.
+	Brief []byte
 	// From brought it. That is the device itself if it began here.
 	From wire.Key
 	// Old is set if the hubs have had it.
@@ -30,16 +32,20 @@ type Order struct {
 
 type order struct {
 	name datagram.Name
-	body []byte
-	at   time.Duration
+	// first is what is sent before a check has shown that it is lacked: its brief form, or else its body.
+	body, first []byte
+	at          time.Duration
 	// part is what it has added to this device's digest.
 	part     datagram.Digest
 	suspends []wire.Key
-	// long is set if it bars over ManyKeys.
-	long bool
+	// long is set if it bars over ManyKeys, so that its body only names their list. It has a brief form if brief is.
+	long, brief bool
 	// rising is set if it came from below, until a hub of the main part of the mesh is seen to hold it.
 	rising bool
 }
+
+// awaitsLink reports whether no datagram holds its list.
+func (o *order) awaitsLink() bool { return o.long && !o.brief }
 
 // Held is what a device has to tell, and who is known to have it.
 type Held struct {
@@ -79,8 +85,11 @@ func (h *Held) Agreed() map[wire.Key]bool {
 
 func (h *Held) add(o Order, rising bool) *order {
 	added := &order{
-		name: datagram.NameOf(o.Body), body: o.Body, at: h.ev.Now, part: datagram.PartOf(o.Bars, o.Suspends),
-		suspends: o.Suspends, long: len(o.Bars) > ManyKeys, rising: rising,
+		name: datagram.NameOf(o.Body), body: o.Body, first: o.Body, at: h.ev.Now, part: datagram.PartOf(o.Bars, o.Suspends),
+		suspends: o.Suspends, long: len(o.Bars) > ManyKeys, brief: o.Brief != nil, rising: rising,
+	}
+	if added.brief {
+		added.first = o.Brief
 	}
 	h.orders, h.newestAt, h.lacks = append(h.orders[max(0, len(h.orders)-datagram.MaxNames+1):], added), h.ev.Now, nil
 	return added

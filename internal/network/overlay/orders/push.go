@@ -38,8 +38,9 @@ func NewPusher(ev *event.Context, table *peers.Table, list *hubs.List, at *place
 // Push holds an order, sends it on, and has checks follow it. An old one goes only to neighbours.
 // One that only suspends some keys is held for as long as they all stay suspended.
 func (s *Pusher) Push(o Order) {
-	body, from, rising := o.Body, o.From, s.rises(o.From)
+	from, rising := o.From, s.rises(o.From)
 	held := s.held.add(o, rising && !o.Old)
+	body := held.first
 	var across []wire.Key
 	if held.rising && s.hubs.HasSelf() {
 		across = lists.Map(s.hubs.Others(), func(hub *peers.Peer) wire.Key { return hub.Key })

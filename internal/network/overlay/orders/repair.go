@@ -100,23 +100,21 @@ func (r *Repairer) Resend(p *peers.Peer, theirs datagram.Congestion) {
 	case r.Chases(p):
 		r.Trade(p.Key, p.Said.Digest)
 	default:
-		r.offerUnseen(p, datagram.Direct, func(o *order) bool {
-			return r.held.isFresh(o) && o.at > p.AnswerTo() && !o.long && (o.rising || !callsHub)
-		})
+		unanswered := func(o *order) bool { return r.held.isFresh(o) && o.at > p.AnswerTo() }
+		for _, o := range r.held.unseenIn(p.Said.Digest, func(o *order) bool { return unanswered(o) && !o.awaitsLink() && (o.rising || !callsHub) }) {
+			r.ev.Send(p.Key, offer(o.first), datagram.Direct)
+		}
 	}
 }
 
 // Connected sends a hub the orders that no hub has been seen to hold, on a new connection to it. They wait for
 // no check, since a hub that is overloaded may answer none, and one that has barred more keys does not seem to lack any.
 func (r *Repairer) Connected(hub *peers.Peer) {
-	if r.hubs.HasOffSite(hub.Key) {
-		r.offerUnseen(hub, datagram.Knock, isRising)
+	if !r.hubs.HasOffSite(hub.Key) {
+		return
 	}
-}
-
-func (r *Repairer) offerUnseen(p *peers.Peer, way datagram.Way, match func(*order) bool) {
-	for _, o := range r.held.unseenIn(p.Said.Digest, match) {
-		r.ev.Send(p.Key, offer(o.body), way)
+	for _, o := range r.held.unseenIn(hub.Said.Digest, isRising) {
+		r.ev.Send(hub.Key, offer(o.body), datagram.Knock)
 	}
 }
 
@@ -174,8 +172,10 @@ func (r *Repairer) send(to wire.Key, orders []*order, most int) {
 	for i, room := 0, repairBytes+len(orders[0].body); i < len(orders); i++ {
 		if o := orders[i]; i < most && len(o.body) <= room {
 			room -= len(o.body)
-			r.uplink.Sent(r.ev.Now, to, len(o.body))
-			r.ev.Send(to, offer(o.body), datagram.Routed)
+			if o.long && o.brief { // which spares a request for the list
+				r.sendBody(to, o.first)
+			}
+			r.sendBody(to, o.body)
 		} else {
 			names = append(names, o.name)
 		}
@@ -183,6 +183,11 @@ func (r *Repairer) send(to wire.Key, orders []*order, most int) {
 	if len(names) > 0 {
 		r.ev.Send(to, datagram.Message{Kind: datagram.Have, Names: names}, datagram.Routed)
 	}
+}
+
+func (r *Repairer) sendBody(to wire.Key, body []byte) {
+	r.uplink.Sent(r.ev.Now, to, len(body))
+	r.ev.Send(to, offer(body), datagram.Routed)
 }
 
 // tradeGap is the least time between two trades with one peer.

@@ -102,7 +102,7 @@ func (t *Turns) Tend() {
 func (t *Turns) send(w wave) {
 	for _, key := range w.to {
 		if p := t.peers.Find(key); p != nil && t.ev.View.Known(key) && t.held.mayLack(p.Said.Digest, w.order) {
-			t.ev.Send(key, offer(w.order.body), datagram.Routed)
+			t.ev.Send(key, offer(w.order.first), datagram.Routed)
 		}
 	}
 }

@@ -71,7 +71,8 @@ func purposeOfPacket(p *packet.Packet) Purpose {
 func purposeOfMessage(body []byte) Purpose {
 	// A voucher's message is a map with one key, which is quicker to look at than to decode.
 	const sealKey, leaseKey = 1, 2
-	switch kind, payload, _ := replica.Unframe(body); {
+	kind, payload, _ := replica.Unframe(body)
+	switch kind = kind.Unpacked(); {
 	case kind == replica.KindUrgent:
 		return Removals
 	case kind == replica.KindPush || kind == replica.KindAnswer:

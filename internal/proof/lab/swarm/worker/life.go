@@ -133,8 +133,8 @@ func (l *life) ReceiveOrder(from wire.Key, body []byte) (held bool) {
 	if l.fastPath.Holds(body) {
 		return true
 	}
-	passedOn, closed := l.enforce(from, body, replica.Hot)
-	if !slices.Equal(passedOn, body) {
+	bar, closed := l.enforce(from, body, replica.Hot)
+	if !bar.Passes(body) {
 		l.deliver(from, body)
 	}
 	return closed
@@ -144,18 +144,18 @@ func (l *life) deliver(from wire.Key, body []byte) {
 	l.post(func(now clock.Time) { _ = l.replica.Receive(now, from, body) }) // a refusal shows in what follows
 }
 
-// enforce gives a message to the fast path, and returns what it then passed on.
-func (l *life) enforce(from wire.Key, body []byte, arrival replica.Arrival) (passedOn []byte, closed bool) {
-	bar, closed := l.fastPath.Receive(boardClock{}.Now(), from, body, arrival)
+// enforce gives a message to the fast path, and does what that asks.
+func (l *life) enforce(from wire.Key, body []byte, arrival replica.Arrival) (bar replica.Bar, closed bool) {
+	bar, closed = l.fastPath.Receive(boardClock{}.Now(), from, body, arrival)
 	if len(bar.Keys) == 0 {
-		return nil, closed
+		return bar, closed
 	}
 	if bar.Body != nil {
-		l.mesh.Spread(overlay.Order{Body: bar.Body, From: from, Bars: bar.Keys})
+		l.mesh.Spread(overlay.Order(bar.Urgent()))
 	}
 	l.post(func(now clock.Time) {
 		l.replica.Obey(bar)
 		l.tick(now)
 	})
-	return bar.Body, closed
+	return bar, closed
 }

@@ -1,0 +1,106 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+)
+
+// leavers returns the laptops of the third site and those after it, in order of key, and whether a device has barred them all.
+func (m *mesh) leavers(sites, size int) (keys []wire.Key, barred func(*device) bool) {
+	for site := 3; site <= sites; site++ {
+		for i := 1; i < size; i++ {
+			keys = append(keys, m.org.Key(laptop(site, i)))
+		}
+	}
+	return lists.SortedSet(keys), func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }
+}
+
+// decide has a desk take the entry that removes some keys, with all its signatures.
+func (m *mesh) decide(desk *device, keys []wire.Key) {
+	entry := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Remove: keys}))
+	desk.take(m.org.VoteAndOrder(entry, m.org.Quorum(entry)...))
+	m.org.Accept(entry)
+}
+
+func (d *device) bytesReceived() (n int) {
+	for _, bytes := range d.received {
+		n += bytes
+	}
+	return n
+}
+
+func TestALargeRemovalCostsADeviceLessThanHalfItsList(t *testing.T) {
+	const size = 1001
+	for _, format := range []uint64{5, 6} {
+		m := newMeshIn(t, format, 3, size)
+		gateways, laptops := m.clinics(2, 3)
+		gateways = append(gateways, m.start(gateway(3)))
+		m.link(gateways[2], gateways[:2]...)
+		m.run(time.Minute, nil)
+		clear(laptops[3].received)
+		keys, _ := m.leavers(3, size)
+		m.decide(laptops[0], keys)
+		m.await("all accept the entry", time.Second, every((*device).atHead, append(gateways, laptops...)...))
+		m.run(time.Minute, nil)
+		if got := laptops[3].bytesReceived(); got < len(keys)*len(wire.Key{})/2 != (format == 6) {
+			t.Errorf("in format %d a laptop was sent %d bytes: %v", format, got, laptops[3].received)
+		}
+	}
+}
+
+func TestOneDatagramBarsThreeHundredKeysThatADeviceHasNotHeardOf(t *testing.T) {
+	m := newMesh(t, 3, 301)
+	desk, d := m.start(laptop(1, 1)), m.start(gateway(1))
+	keys, _ := m.leavers(3, 301)
+	m.decide(desk, keys)
+	sent, fastPath := desk.urgent[0], m.fastPathOf(d)
+	bar, _ := fastPath.Receive(d.time(), desk.key, sent.Brief, replica.Hot)
+	if !bar.Done || !slices.Equal(bar.Keys, keys) || len(sent.Brief) > 2000 {
+		t.Fatalf("%d bytes bar %d keys", len(sent.Brief), len(bar.Keys))
+	}
+	if !slices.Equal(bar.Brief, sent.Brief) || !slices.Equal(bar.Body, sent.Body) || !fastPath.Holds(sent.Brief) {
+		t.Error("the fast path passes on other bytes, or would verify a second copy")
+	}
+}
+
+func TestAListThatHasSpreadIsOnlyNamed(t *testing.T) {
+	m := newMesh(t, 3, 301)
+	desk := m.start(laptop(1, 1))
+	keys, _ := m.leavers(3, 301)
+	desk.take(m.org.VoteAndOrder(chaintest.Child(m.org.Head, m.org.Change(roster.Change{Remove: keys})), m.org.Admins[0]))
+	m.run(time.Minute, nil)
+	desk.take(m.org.Removal(keys, m.org.Admins[:5]...))
+	if sent := desk.urgent[len(desk.urgent)-1]; len(sent.Bars) != len(keys) || sent.Brief != nil {
+		t.Errorf("an order against %d keys is packed in %d bytes", len(sent.Bars), len(sent.Brief))
+	}
+}
+
+// The device that is behind has never heard of one of the keys. It gets no answer to a pull, or no order, so each must do alone.
+func TestADeviceThatCannotReadAPackedListIsSentItWhole(t *testing.T) {
+	for _, withheld := range []replica.Kind{replica.KindAnswer, replica.KindUrgent} {
+		m := newMesh(t, 3, 301)
+		behind, ahead := m.start(laptop(1, 1)), m.start(gateway(1))
+		ahead.take(records(m.org.Append(m.org.Add(newcomer("new")))))
+		keys, _ := m.leavers(3, 301)
+		keys = lists.SortedSet(append(keys, m.org.Key("new")))
+		ahead.take(records(m.org.Append(m.org.Change(roster.Change{Remove: keys}))))
+		m.tamper = func(_, _ *device, body []byte) []byte {
+			if kindOf(body).Unpacked() == withheld {
+				return nil
+			}
+			return body
+		}
+		m.link(behind, ahead)
+		m.await("it bars every key", 10*hop, func() bool { return lists.Every(keys, behind.view.IsBarred) })
+		if ahead.received[replica.KindUnread] == 0 {
+			t.Error("it was sent nothing that it could not read")
+		}
+	}
+}
