@@ -1,11 +1,13 @@
 package overlay
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/timing"
 )
@@ -48,7 +50,7 @@ func TestLiarsInTheFirstTurnsCostOnlyThoseTurns(t *testing.T) {
 
 // Release 66a9f5b0 takes any bit of the third byte of an answer for Full.
 func TestOnlyAnAskGivesATurn(t *testing.T) {
-	turn := datagram.Turn{Index: 2, Last: 3}
+	turn := datagram.Turn{Index: 2, Last: 3, Far: true}
 	if m, _ := Decode(Message{Kind: Ask, Turn: turn}.Encode()); m.Turn != turn || m.Full {
 		t.Errorf("it read %+v", m)
 	}
@@ -122,5 +124,59 @@ func TestAnOrderThatNoHubHoldsIsTradedToOneThatIsAhead(t *testing.T) {
 	w.pass(time.Minute)
 	if !slices.ContainsFunc(gateway.drawn(hub), func(s Send) bool { return isOffer(order, s) }) {
 		t.Error("the hub's ask did not draw it")
+	}
+}
+
+// bySatellite gives the last roamer a round trip of 650 ms, and has the hubs learn that from an order.
+func bySatellite(w *world) *device {
+	far := w.devices[len(w.devices)-1]
+	w.queues = map[*device]time.Duration{far: 550 * time.Millisecond}
+	w.pass(settling)
+	w.devices[0].sign()
+	w.pass(settling)
+	return far
+}
+
+func TestAFarCallerLeadsItsTurn(t *testing.T) {
+	w, all := roamers(t, 4, 40)
+	far := bySatellite(w)
+	hub := w.byKey[far.place.Far[0].Key]
+	var sentTo []*device
+	w.drops = func(from, to *device, s Send) bool {
+		if from == hub && s.Message.Kind == Offer && slices.Contains(all, to) {
+			sentTo = append(sentTo, to)
+		}
+		return false
+	}
+	if hub.sign(); slices.Index(sentTo, far) != 0 || len(sentTo) < 5 {
+		t.Errorf("its copy has place %d of %d", slices.Index(sentTo, far), len(sentTo))
+	}
+}
+
+func TestAFarCallersTurnsComeRoundAgainAtOnce(t *testing.T) {
+	w, _ := roamers(t, 4, 1)
+	far := bySatellite(w)
+	end := w.Now() + rtt/2 + lastTurn + timing.Turn/2
+	w.drops = func(_, to *device, _ Send) bool { return to == far && w.Now() < end }
+	w.wantBarred(w.devices[0].sign(), lastTurn+timing.Turn+rtt+timing.Grain, far)
+}
+
+func TestALargeOrderLeavesAHubNoFasterThanAnOrdinaryOne(t *testing.T) {
+	w, all := roamers(t, 1, 200)
+	bytesAt, reached := map[time.Duration]int{}, map[*device]bool{}
+	w.drops = func(_, to *device, s Send) bool {
+		if len(s.Message.Order) > 1000 {
+			bytesAt[w.Now()] += len(s.Message.Order)
+			reached[to] = true
+		}
+		return false
+	}
+	hub, key := w.devices[0], wire.Key{1}
+	hub.v = &view.View{Self: hub.key, Roster: w.roster, Barred: map[wire.Key]struct{}{key: {}}}
+	order := Order{Body: key[:], Brief: make([]byte, 2000), From: hub.key, Bars: []wire.Key{key}}
+	hub.do(func(now time.Duration) { hub.Spread(now, order) })
+	w.pass(timing.Turn + timing.Grain)
+	if most := slices.Max(slices.Collect(maps.Values(bytesAt))); most > 1000*len(all) || len(reached) < len(all) {
+		t.Errorf("%d bytes left at once, and %d devices have had a copy", most, len(reached))
 	}
 }

@@ -67,10 +67,26 @@ func (d Digest) Beyond(other Digest) int { return int(int16(d>>sumBits - other>>
 type Turn struct {
 	// Index counts the hubs before this one, and Last is the Index of the last. Both are under Turns.
 	Index, Last uint8
+	// Far is set if the caller's round trip is longer than the turns take, as by satellite.
+	Far bool
 }
 
 // Turns is how many there are at most.
 const Turns = 4
+
+const farBit = Turns * Turns
+
+func (t Turn) encode() byte {
+	b := t.Last*Turns + t.Index
+	if t.Far {
+		b |= farBit
+	}
+	return b
+}
+
+func decodeTurn(b byte) Turn {
+	return Turn{Index: b % Turns, Last: b / Turns % Turns, Far: b&farBit != 0}
+}
 
 // Congestion says how little control traffic a hub has room for. At 0 there is no limit, and each further level halves the budget.
 type Congestion uint8

@@ -135,7 +135,7 @@ func (m Message) Encode() []byte {
 			b[2] = 1
 		}
 		if m.Kind == Ask {
-			b[2] |= (m.Turn.Last*Turns + m.Turn.Index) << 1
+			b[2] |= m.Turn.encode() << 1
 		}
 		if b = binary.BigEndian.AppendUint64(b, uint64(m.Digest)); m.Length != 0 {
 			b = binary.BigEndian.AppendUint32(b, m.Length)
@@ -165,7 +165,7 @@ func Decode(b []byte) (Message, error) {
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, MaxNames)
 	case check && len(b) >= checkSize:
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
-		m.Format, m.Turn = rest[0], Turn{Index: rest[1] >> 1 % Turns, Last: rest[1] >> 1 / Turns % Turns}
+		m.Format, m.Turn = rest[0], decodeTurn(rest[1]>>1)
 		m.Full, m.Congestion, m.Silent = rest[1]&1 != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
 		if m.Flags.Has(hasLength) && len(m.Silent) >= lengthSize {
 			m.Length, m.Silent = binary.BigEndian.Uint32(m.Silent), m.Silent[lengthSize:]

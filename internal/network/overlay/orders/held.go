@@ -40,6 +40,8 @@ type order struct {
 	suspends []wire.Key
 	// long is set if it bars over ManyKeys, so that its body only names their list. It has a brief form if brief is.
 	long, brief bool
+	// waves is how many each of its turns takes.
+	waves int
 	// rising is set if it came from below, until a hub of the main part of the mesh is seen to hold it.
 	rising bool
 }

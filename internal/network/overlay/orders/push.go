@@ -53,7 +53,7 @@ func (s *Pusher) Push(o Order) {
 	s.offer(body, from, lists.Without(s.beyondFollowers(), down))
 	for _, p := range s.peers.All() {
 		if s.peers.Neighbour(p) && s.ev.View.Known(p.Key) {
-			s.peers.Recheck(p, s.ev.Now+s.checkAfter(p))
+			s.peers.Recheck(p, s.ev.Now+s.checkAfter(p, held))
 		}
 	}
 }
@@ -135,13 +135,13 @@ func (s *Pusher) offer(body []byte, from wire.Key, groups ...[]wire.Key) {
 }
 
 // checkAfter is how long after an order a neighbour is checked.
-func (s *Pusher) checkAfter(p *peers.Peer) time.Duration {
+func (s *Pusher) checkAfter(p *peers.Peer, o *order) time.Duration {
 	wait := timing.AfterOrder
 	if s.ev.Near(p.Key) {
 		wait = timing.Round
 	}
 	if p.Role < peers.Guest { // its own check should come first
-		wait = max(2*wait, s.Turns.again(p)) + time.Duration(p.RTT)
+		wait = s.Turns.checkAfter(p, o, 2*wait)
 	}
 	return wait
 }

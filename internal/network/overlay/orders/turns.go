@@ -56,7 +56,8 @@ func (t *Turns) Of(source *peers.Peer) datagram.Turn {
 		}
 		index, last = index+before, last+before
 	}
-	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn))}
+	far := time.Duration(source.RTT) > datagram.Turns*timing.Turn
+	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn)), Far: far}
 }
 
 // Take notes the turn that a follower gives this device.
@@ -66,26 +67,57 @@ func (t *Turns) Take(p *peers.Peer, turn datagram.Turn) {
 	}
 }
 
-// again is how long after an order the turns have come round to this device once more.
-func (t *Turns) again(p *peers.Peer) time.Duration {
+// checkAfter is how long after an order a follower is checked, and so sent another copy, unless it has shown by then that it holds
+// the order. That is when the turns have come round to this device once more. A far one could show nothing in time, so it is not waited for.
+func (t *Turns) checkAfter(p *peers.Peer, o *order, least time.Duration) time.Duration {
 	turn := t.given.Read(p.Slot)
-	return time.Duration(turn.Index+turn.Last+1) * timing.Turn
+	round := time.Duration(turn.Index+turn.Last+1) * timing.Turn
+	if turn.Far {
+		return max(least, round)
+	}
+	return max(least, round*time.Duration(o.waves)) + time.Duration(p.RTT)
 }
 
 // putOff returns those of some peers that get a new order at once, and keeps the rest for their turns.
-func (t *Turns) putOff(o *order, from wire.Key, keys []wire.Key) []wire.Key {
-	var byTurn [datagram.Turns][]wire.Key
+// The far ones lead each turn, since its last copy leaves a thin uplink long after its first.
+func (t *Turns) putOff(o *order, from wire.Key, keys []wire.Key) (atOnce []wire.Key) {
+	var far, others [datagram.Turns][]wire.Key
+	var onLAN []wire.Key
 	for _, key := range lists.Without(keys, []wire.Key{from}) {
-		i := t.given.Read(t.peers.Get(key).Slot).Index
-		byTurn[i] = append(byTurn[i], key)
+		switch turn := t.given.Read(t.peers.Get(key).Slot); {
+		case t.ev.Near(key):
+			onLAN = append(onLAN, key)
+		case turn.Far:
+			far[turn.Index] = append(far[turn.Index], key)
+		default:
+			others[turn.Index] = append(others[turn.Index], key)
+		}
 	}
-	for i := 1; i < len(byTurn); i++ {
-		if at := t.ev.Now + time.Duration(i)*timing.Turn; len(byTurn[i]) > 0 {
-			t.waves = append(t.waves, wave{o, at, byTurn[i]})
+	sendAfter := func(turns int, to []wire.Key) {
+		if at := t.ev.Now + time.Duration(turns)*timing.Turn; turns == 0 {
+			atOnce = append(atOnce, to...)
+		} else if len(to) > 0 {
+			t.waves = append(t.waves, wave{o, at, to})
 			t.ev.Wake(at)
 		}
 	}
-	return byTurn[0]
+	for i, to := range far {
+		sendAfter(i, to)
+	}
+	o.waves = wavesFor(len(others[0]), len(o.first))
+	for i, to := range others {
+		for j := range o.waves {
+			sendAfter(i*o.waves+j, to[len(to)*j/o.waves:len(to)*(j+1)/o.waves])
+		}
+	}
+	return append(atOnce, onLAN...)
+}
+
+// wavesFor is how many waves a turn takes. None outweighs that of an ordinary order, which a hub's router has room for.
+func wavesFor(copies, bytes int) int {
+	const ordinaryBytes, fewCopies = 1000, 100
+	room := max(copies, fewCopies) * ordinaryBytes
+	return max(1, (copies*bytes+room-1)/room)
 }
 
 // Tend sends the copies whose turn has come.
