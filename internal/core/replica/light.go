@@ -12,14 +12,14 @@ import (
 )
 
 // A light device follows only outcomes: sealed entries, orders, suspensions, withdrawals and proofs. A full one
-// also follows proposals and votes. Only a device that links to nobody beyond its one LAN may be light, so
-// every link between two sites carries everything, and a site's gateway and borders hold everything.
+// also follows proposals and votes. A light device joins no two sites: either it links to nobody beyond its one LAN, or
+// it is alone and has one link, to a voucher. So a site's gateway and borders hold everything.
 //
 //	        its sources hold just what it holds,
 //	        and nobody has a use for proposals
 //	full --------------------------------------> light
 //	  ^                                            | a command, a follower that asks,
-//	  +--------------- waking <--------------------+ a saved reseat, or a link off site
+//	  +--------------- waking <--------------------+ a saved reseat, or a link that joins sites
 //	   it has pulled from a source that is full
 //
 // A device that is not light asks its sources not to be, so it has several ways to the borders, and its gateway cannot withhold anything.
@@ -124,15 +124,16 @@ func (r *Replica) upstream(l *link) bool {
 // mayBeLight reports whether nobody needs this device to hold proposals.
 func (r *Replica) mayBeLight() bool {
 	around := r.v.around
-	if around == nil || !around.Inner || !r.soleFeed {
+	if around == nil || !r.soleFeed || r.isAttended() || !r.allKnowInterests() {
 		return false
 	}
-	if r.isAttended() || !r.allKnowInterests() {
-		return false
+	joinsNoSites := func(l *link) bool {
+		if len(around.Nearby) == 0 {
+			return l.peer == r.feed && around.Tier == 0
+		}
+		return around.Inner && r.near(l.peer)
 	}
-	return lists.Every(r.links, func(l *link) bool {
-		return !l.member || r.near(l.peer) && l.theirs&asksFull == 0
-	})
+	return lists.Every(r.links, func(l *link) bool { return !l.member || joinsNoSites(l) && l.theirs&asksFull == 0 })
 }
 
 // allKnowInterests is false while the log's format admits releases that would refuse KindInterest.

@@ -176,6 +176,22 @@ func TestALightDeviceThatBecomesTheOnlyWayOutCarriesProposalsBothWays(t *testing
 	s.await("they cross", 3*replica.DigestEvery, func() bool { return holds(in)(s.gateway) && holds(out)(s.hub) })
 }
 
+func TestALoneDeviceIsLightWhileItHasOneLink(t *testing.T) {
+	m := newMesh(t, 3, 4)
+	near, far, lone := m.start(gateway(1)), m.start(gateway(2)), m.start(laptop(3, 1))
+	lone.Survey(lone.time(), lease.Surroundings{Sources: []wire.Key{near.key, far.key}})
+	m.link(lone, near)
+	m.await("it is light", time.Minute, lone.Light)
+	n := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	m.run(time.Second, nil)
+	near.take(records(m.org.Vote(n.Entry, m.org.Admins[0])))
+	if m.run(time.Minute, every(holds(n), lone)) {
+		t.Fatal("it was sent a proposal")
+	}
+	m.link(lone, far)
+	m.await("it carries the proposal between two hubs", time.Second, every(holds(n), far))
+}
+
 func TestALightDeviceHoldsEverySignatureAgainstASuspendedKey(t *testing.T) {
 	s := newTieredSite(t, func(o *chaintest.Org) roster.Change {
 		return o.Add(chaintest.Device{Name: "phone", Networks: []string{"clinic-1"}, Tags: []string{"phone"}})
