@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -197,7 +198,7 @@ func (c *Service) Step(now time.Duration) (time.Duration, error) {
 	owed := c.owed
 	c.owed = nil
 	if self, ok := c.facts.Roster.Member(c.self.Public()); ok {
-		if to, ok := newCollectors(c.facts).of(self, 0); ok {
+		if to, ok := c.facts.collectorOf(self); ok {
 			err = c.offer(now, to, func() ([]Signed, error) { return c.signOwed(owed) })
 		}
 	}
@@ -221,9 +222,24 @@ type collectors struct {
 	hubs []roster.Hub
 }
 
-func newCollectors(f Facts) collectors {
+func newCollectors(f Facts) collectors { return collectorsAmong(f, f.Roster.Authority().Vouchers) }
+
+// collectorOf is collectors.of for one device. It seldom has to look at every voucher.
+func (f Facts) collectorOf(m *roster.Member) (wire.Key, bool) {
+	home := m.Networks[0]
+	if c := collectorsAmong(f, f.Roster.VouchersIn(home)); len(c.bySite[home]) > 0 {
+		return c.of(m, 0)
+	}
+	listed := lists.Map(f.Roster.Hubs(), func(h roster.Hub) wire.Key { return h.Key })
+	if c := collectorsAmong(f, lists.Filter(listed, f.Roster.Authority().IsVoucher)); len(c.hubs) > 0 {
+		return c.of(m, 0)
+	}
+	return newCollectors(f).of(m, 0)
+}
+
+func collectorsAmong(f Facts, vouchers []wire.Key) collectors {
 	c := collectors{bySite: map[string][]wire.Key{}}
-	for _, key := range f.Roster.Authority().Vouchers {
+	for _, key := range vouchers {
 		if m, ok := f.Roster.Member(key); ok && !f.Barred(key) {
 			c.all, c.bySite[m.Networks[0]] = append(c.all, key), append(c.bySite[m.Networks[0]], key)
 			if hub, listed := f.Roster.Hub(key); listed {

@@ -3,10 +3,7 @@ package roster
 import (
 	"cmp"
 	"encoding/binary"
-	"runtime"
 	"slices"
-	"sync"
-	"weak"
 
 	"qmesh/internal/base/wire"
 )
@@ -17,27 +14,32 @@ type voucherIndex struct {
 	byNetwork map[string][]wire.Key
 }
 
-// voucherIndexes holds one for each weak.Pointer[Roster] that has needed it, until that roster is collected.
-var voucherIndexes sync.Map
-
+// voucherIndex is made when first needed, and passes to each later roster until a voucher changes.
 func (r *Roster) voucherIndex() *voucherIndex {
-	id := weak.Make(r)
-	if index, ok := voucherIndexes.Load(id); ok {
-		return index.(*voucherIndex)
+	if index := r.recent.vouchers.Load(); index != nil {
+		return index
 	}
 	index := &voucherIndex{map[wire.Key][]string{}, map[string][]wire.Key{}}
 	for _, key := range r.Authority().Vouchers {
-		if m, ok := r.Member(key); ok {
-			index.networks[key] = m.Networks
-			for _, network := range m.Networks {
+		if c, ok := r.sets[memberSet].Get(key[:]); ok {
+			index.networks[key] = decodeMember(c.Record).Networks
+			for _, network := range index.networks[key] {
 				index.byNetwork[network] = append(index.byNetwork[network], key)
 			}
 		}
 	}
-	voucherIndexes.Store(id, index)
-	runtime.AddCleanup(r, func(id weak.Pointer[Roster]) { voucherIndexes.Delete(id) }, id)
+	r.recent.vouchers.Store(index)
 	return index
 }
+
+func (d *draft) inheritVoucherIndex() {
+	if !d.editedVoucher && slices.Equal(d.authority.Vouchers, d.parent.Authority().Vouchers) {
+		d.recent.vouchers.Store(d.parent.recent.vouchers.Load())
+	}
+}
+
+// VouchersIn returns the vouchers that are in a network, sorted. The caller must not change the slice.
+func (r *Roster) VouchersIn(network string) []wire.Key { return r.voucherIndex().byNetwork[network] }
 
 // Anchors returns the vouchers other than key, in the order in which that
 // device should turn to them: those of its home network, those of its other
@@ -50,7 +52,7 @@ func (r *Roster) NearestAnchor(key wire.Key) (first wire.Key, ok bool) {
 	if self, known := r.Member(key); known {
 		var near []wire.Key
 		for _, network := range self.Networks {
-			near = append(near, r.voucherIndex().byNetwork[network]...)
+			near = append(near, r.VouchersIn(network)...)
 		}
 		if near = r.AnchorsAmong(key, near); len(near) > 0 {
 			return near[0], true

@@ -53,6 +53,7 @@ func (d *draft) applyAll(judges *Authority, changes []Change) (next *Roster, pro
 	d.boundSealers()
 	d.settings.Authority = new(d.authority)
 	d.commit()
+	d.inheritVoucherIndex()
 	return d.Roster, d.problems
 }
 
@@ -62,6 +63,8 @@ type draft struct {
 	*Roster
 	parent    *Roster
 	authority Authority
+	// editedVoucher is set once the record of one of the parent's vouchers has changed.
+	editedVoucher bool
 	// dirty holds the Manifest's parts that commit has to hash.
 	dirty    [Parts]bool
 	problems []error

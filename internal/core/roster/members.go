@@ -24,6 +24,7 @@ func keyOf(record []byte) wire.Key { return wire.Key(record[memberSchema.Skip:])
 type recent struct {
 	byKey, byAddr [recentSlots]atomic.Pointer[Member]
 	phones        atomic.Pointer[[]*Member]
+	vouchers      atomic.Pointer[voucherIndex]
 }
 
 const recentSlots = 128
@@ -234,6 +235,7 @@ func (d *draft) crowded(key wire.Key) bool {
 // put files next, one member or none, in the place of old. For a new member the two are the same.
 func (d *draft) put(old *Member, next ...*Member) {
 	d.followRoutes(old, next...)
+	d.editedVoucher = d.editedVoucher || d.parent.Authority().IsVoucher(old.Key)
 	if was, ok := d.Member(old.Key); ok {
 		d.index(was, -1)
 		d.sets[memberSet].Delete(old.Key[:])

@@ -52,6 +52,9 @@ func answers(t *rapid.T, r *roster.Roster, n int) (all []any) {
 		place, _ := r.Place(device.Key)
 		all = append(all, m, r.Name(device.Key), wire.Encode(place))
 	}
+	for _, network := range r.Networks() {
+		all = append(all, r.VouchersIn(network.Name))
+	}
 	return append(all, wire.Encode(r.Routers()), r.Removals(), r.Networks())
 }
 
@@ -85,6 +88,9 @@ func TestIndexesKeptUpMatchThoseBuiltAfresh(t *testing.T) {
 	first := roster.Change{Format: 3}
 	for i := range devices - 50 {
 		first.Add = append(first.Add, numbered(i, fmt.Sprint("site-", i%7)))
+	}
+	for _, m := range first.Add[:devices/4] {
+		first.AddVouchers = append(first.AddVouchers, m.Key)
 	}
 	start := apply(t, roster.Empty(), first)
 	rapid.Check(t, func(t *rapid.T) {
