@@ -12,6 +12,16 @@ func Every[T any](items []T, ok func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !ok(item) })
 }
 
+// Count returns how many items satisfy ok.
+func Count[T any](items []T, ok func(T) bool) (n int) {
+	for _, item := range items {
+		if ok(item) {
+			n++
+		}
+	}
+	return n
+}
+
 // Filter returns the items that satisfy keep.
 func Filter[T any](items []T, keep func(T) bool) []T {
 	var kept []T

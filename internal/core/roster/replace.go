@@ -67,7 +67,7 @@ func (d *draft) keepPlace(place Place) {
 			room = maxSuccessions
 		}
 	}
-	if len(lists.Filter(all, alike)) >= room {
+	if lists.Count(all, alike) >= room {
 		oldest := slices.IndexFunc(all, alike)
 		d.keepClosed(all[oldest])
 		all = slices.Delete(all, oldest, oldest+1)
