@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,15 +25,24 @@ import (
 // endPatience is how long a whole mesh gets, at the end of a run, to finish what it was doing.
 const endPatience = 10 * time.Second
 
-// maxInspected bounds the databases that a machine reads at the end.
-const maxInspected = 100
+// maxInspected bounds the databases that a machine reads at the end. With other machines waiting, it begins none after inspectFor.
+const maxInspected, inspectFor = 100, 5 * time.Second
 
 // End stops the traffic, takes the last samples, and returns this machine's record.
 func (l *Lab) End(ctx context.Context) (*record.Record, error) {
+	l.quieten(ctx)
+	return l.conclude(ctx)
+}
+
+// quieten is the part of End for which this machine's daemons need those of the others.
+func (l *Lab) quieten(ctx context.Context) {
 	if everyone, _ := l.Plan.Select(scenario.All); l.network.whole() {
 		_ = l.Settle(ctx, endPatience, everyone) // whether it should have is for the checker to say
 	}
 	l.note(record.Event{Kind: record.Ended})
+}
+
+func (l *Lab) conclude(ctx context.Context) (*record.Record, error) {
 	among := l.changed()
 	err := errors.Join(l.enterPhase(LastPhase), l.stopFlows(), l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}), l.inspect(ctx, among), l.listLog(ctx))
 	if err != nil { // the rest of the record is still worth judging
@@ -96,7 +106,11 @@ func (l *Lab) inspect(ctx context.Context, among []string) error {
 	for i := 0; i < len(l.nodes); i += (len(l.nodes) + maxInspected - 1) / maxInspected {
 		nodes = append(nodes, l.nodes[i])
 	}
-	return each(nodes, func(n *node) error {
+	began := time.Now()
+	return eachOf(nodes, runtime.NumCPU(), func(n *node) error {
+		if len(l.options.Machines) > 1 && time.Since(began) > inspectFor {
+			return nil
+		}
 		if program := n.program.Load(); program != nil && *program != "" {
 			return nil // this build may be unable to read another's disk
 		}

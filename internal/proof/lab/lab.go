@@ -158,8 +158,12 @@ func (l *Lab) write(e record.Event) {
 
 // each calls f for every node, some at a time, and returns the first error.
 func each(nodes []*node, f func(*node) error) error {
+	return eachOf(nodes, max(4*runtime.NumCPU(), 32), f)
+}
+
+func eachOf(nodes []*node, atOnce int, f func(*node) error) error {
 	var group errgroup.Group
-	group.SetLimit(max(4*runtime.NumCPU(), 32))
+	group.SetLimit(atOnce)
 	for _, n := range nodes {
 		group.Go(func() error {
 			if err := f(n); err != nil {

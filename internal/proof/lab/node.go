@@ -142,7 +142,7 @@ func (n *node) spawn() (*process, error) {
 		p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", n.Threads))
 	}
 	if n.profiled {
-		p.cmd.Env = append(p.cmd.Env, ProfileVariable+"="+n.lab.path(profileDir, string(n.role())+"."+n.Name))
+		p.cmd.Env = append(p.cmd.Env, ProfileVariable+"="+n.profiles())
 	}
 	proc.Detach(p.cmd)
 	stdin, inErr := p.cmd.StdinPipe()

@@ -112,7 +112,7 @@ func profilesByWorth(o Options) []string {
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "."+firstSteps+".") })
 	order := [][]record.Role{
 		{record.Desk, record.Server, record.Hub, record.Laptop, record.Roamer, record.Gateway},
-		{record.Server, record.Hub, record.Gateway, record.Roamer, record.Laptop},
+		{record.Hub, record.Server, record.Gateway, record.Roamer, record.Laptop},
 		{record.Server, record.Laptop, record.Roamer, record.Gateway, record.Hub},
 	}[o.Index%3]
 	rank := func(name string) int {

@@ -71,48 +71,66 @@ func (p *Part) Excerpts(outlines []*record.Record) iter.Seq2[int, *record.Record
 	p.own.Skew = record.Align(p.own.Devices, p.known)
 	merged := record.Merge(p.own.Header, p.known)
 	common := sketch(merged, false, p.owns).neededByAll()
-	var events []*record.Event
+	var events []parcel
 	for i := range merged.Events {
 		if e := &merged.Events[i]; plentiful[e.Kind] {
-			events = append(events, e)
+			events = append(events, parcel{e, common[e], p.homes[e.Peer]})
 		}
 	}
 	return func(yield func(int, *record.Record) bool) {
 		for machine, outline := range outlines {
-			if machine != p.own.Machine && outline != nil && !yield(machine, p.excerpt(machine, set(outline.Partners), events, common)) {
+			if machine != p.own.Machine && outline != nil && !yield(machine, p.excerpt(machine, set(outline.Partners), events)) {
 				return
 			}
 		}
 	}
 }
 
+// A parcel is an event, with whether all need it and the machine of its peer.
+type parcel struct {
+	*record.Event
+	common bool
+	peerAt int
+}
+
 // excerpt has the common events, the traffic with a machine's devices, and all else about the devices whose traffic is judged there.
-func (p *Part) excerpt(machine int, partners map[string]bool, events []*record.Event, common map[*record.Event]bool) *record.Record {
+func (p *Part) excerpt(machine int, partners map[string]bool, events []parcel) *record.Record {
 	for _, e := range events {
-		if e.Kind == record.Sent && p.homes[e.Peer] == machine {
+		if e.Kind == record.Sent && e.peerAt == machine {
 			partners[e.Device] = true
 		}
 	}
 	excerpt := &record.Record{Header: record.Header{Version: record.Version}}
 	for _, e := range events {
-		needed := common[e] || partners[e.Device]
+		var needed bool
 		switch {
-		case isTraffic(e):
-			needed = p.homes[e.Peer] == machine
-		case e.Kind == record.Loaded:
-			needed = machine == 0
+		case isTraffic(e.Event):
+			needed = e.peerAt == machine
+		case machine == 0 && (e.Kind == record.Loaded || e.Kind == record.Sampled):
+			needed = true
+		default:
+			needed = e.common || partners[e.Device]
 		}
 		if needed {
-			excerpt.Events = append(excerpt.Events, *e)
+			excerpt.Events = append(excerpt.Events, abridged(*e.Event))
 		}
 	}
 	return excerpt
 }
 
+// abridged leaves out what only a device's own machine judges.
+func abridged(e record.Event) record.Event {
+	if e.Sample != nil && e.Sample.Standing != nil {
+		e.Sample = new(*e.Sample)
+		e.Sample.Standing = nil
+	}
+	return e
+}
+
 // neededByAll returns those of a sketch's events on which the verdict for any device may depend.
 // Where a rule asks who was first, the first of each machine is enough.
 func (w *world) neededByAll() map[*record.Event]bool {
-	events := slices.Concat(w.events[record.Started], w.events[record.Sampled], slices.Collect(maps.Values(w.firstHeads())))
+	events := slices.Concat(w.events[record.Started], w.telling(), slices.Collect(maps.Values(w.firstHeads())))
 	var top uint64
 	for _, e := range w.events[record.Accepted] {
 		if e.Position > top {

@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
@@ -107,6 +108,9 @@ func essence(r Report) []string {
 		note("transfers", size, sorted(took))
 	}
 	note("start", r.Start.LastDaemon, r.Start.LastLease, sorted(r.Start.Waits))
+	// A machine's load is dealt to any, and each knows only its own.
+	r.Phases = maps.Clone(r.Phases)
+	maps.DeleteFunc(r.Phases, func(c Class, _ Histogram) bool { return c.Phase == calmSpare || c.Phase == faultySpare })
 	note("phases", r.Phases, r.Silences, r.Start.Unleased)
 	note("changes", r.Adds, sorted(r.Joins), sorted(r.Fetches), r.CatchUps, r.Effort)
 	note("traffic", r.Probes, sorted(r.Losses), sorted(r.Recoveries), times(r.Overall))

@@ -20,15 +20,18 @@ const (
 	firstLease
 	allLeased
 	calmBar
+	calmSpare
 	calmEntry
 	faultyBar
+	faultySpare
 	faultyEntry
 	longestSilence
 )
 
 var phaseNames = [...]string{
 	"start: first process to each", "start: process to ready", "start: ready to lease", "start: first process to lease",
-	"calm: signature to bar", "calm: signature to entry", "faults: signature to bar", "faults: signature to entry",
+	"calm: signature to bar", "calm: the same, with cores to spare", "calm: signature to entry",
+	"faults: signature to bar", "faults: the same, with cores to spare", "faults: signature to entry",
 	"each flow's longest silence",
 }
 

@@ -62,18 +62,36 @@ func TestBreakdownFollowsAnOrderBack(t *testing.T) {
 			"entry last 700 ms", "1 by datagram from a gateway", "which was up to 97% busy", "burst of loss from 90 ms for 100 ms",
 			"b-gateway barred at 100 ms by datagram (wire 60 ms, unread 3.0 ms, gate 1.0 ms) from a-1",
 		},
-		"faults": {"1 struck (a-2)"},
+		"faults": {"1 struck (a-2)", "faults: the same, with cores to spare", "last 100 ms, of 7;"},
 	} {
 		s := story{*copied(&s.Record)}
 		if phase == "faults" {
 			s.fault(8, record.Paused, "a-2")
 			s.fault(9, record.Resumed, "a-2")
+			s.add(10.2, record.Loaded, "", record.Event{Load: &record.Load{Cores: 0.5}})
 		}
 		text := s.check().Breakdown()
 		for _, want := range append(wants, phase+": signature to bar") {
 			if !strings.Contains(text, want) {
 				t.Errorf("the breakdown lacks %q:\n%s", want, text)
 			}
+		}
+	}
+}
+
+// Only machine 0 gets every sample, and the others must count their probes in the same windows.
+func TestMachinesAgreeOnTheWindowsBetweenSamples(t *testing.T) {
+	for seed := range uint64(8) {
+		s, random := goodStory(), rand.New(rand.NewPCG(seed, 2))
+		for i, label := range []string{"one", "two", "three", "four"} {
+			for _, name := range members {
+				if random.IntN(4) > 0 {
+					s.add(float64(8*i)+7*random.Float64(), record.Sampled, name, record.Event{Sample: &record.Sample{Label: label}})
+				}
+			}
+		}
+		if windows := s.check().Windows; len(windows) < 3 || windows[0].Probes.Sent == 0 {
+			t.Errorf("seed %d: %+v", seed, windows)
 		}
 	}
 }

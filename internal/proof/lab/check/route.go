@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"qmesh/internal/proof/lab/record"
@@ -36,13 +37,18 @@ func routeShares(hops []hop, start record.Time, took time.Duration) (known Share
 		switch a := h.barred.Arrival; {
 		case a.Way == record.BySigning:
 			known[atDesk] = max(0, h.barred.At.Sub(start))
-		case a.Way == record.ByDatagram:
+		case a.Way == record.ByDatagram && !h.stuck(start):
 			known.add(Shares{computing: a.Gate, runnable: a.Late, onWire: a.Wire})
 		case h.from != nil && h.from.Site != h.at.Site:
 			known[onWire] += h.from.Delay + h.at.Delay
 		}
 	}
 	return sharesOf(took, known)
+}
+
+// stuck reports whether the datagram in hand was read before the order was signed.
+func (h hop) stuck(start record.Time) bool {
+	return h.barred.Arrival.Gate > max(0, h.barred.At.Sub(start))
 }
 
 func (h hop) way() string {
@@ -54,7 +60,9 @@ func (h hop) way() string {
 
 func (h hop) describe(start record.Time) string {
 	a, text := h.barred.Arrival, fmt.Sprintf("%s barred at %s by %s", h.at.Name, brief(h.barred.At.Sub(start)), h.barred.Arrival.Way)
-	if a.Way == record.ByDatagram {
+	if h.stuck(start) {
+		text += fmt.Sprintf(" or link (the reader of removals had held another datagram for %s)", brief(a.Gate))
+	} else if a.Way == record.ByDatagram {
 		text += fmt.Sprintf(" (wire %s, unread %s, gate %s)", brief(a.Wire), brief(a.Late), brief(a.Gate))
 	}
 	if h.from != nil {
@@ -63,11 +71,28 @@ func (h hop) describe(start record.Time) string {
 	return text
 }
 
+// robbed is the part of its cores that a machine's host may take, before its daemons' times say little of the product.
+const robbed = 0.1
+
+// loadsIn returns the readings of a machine's load that cover a period. One that stalls takes them late.
+func (w *world) loadsIn(machine int, p period) []*record.Event {
+	all := w.loadsOf[machine]
+	after := func(t record.Time) int {
+		return sort.Search(len(all), func(i int) bool { return all[i].At > t })
+	}
+	return all[after(p.from):min(after(max(p.from, p.to))+1, len(all))]
+}
+
+func (w *world) hadSpareCores(d *device, p period) bool {
+	loads := w.loadsIn(d.Machine, p)
+	return len(loads) > 0 && !slices.ContainsFunc(loads, func(e *record.Event) bool { return e.Load.Cores > saturated || e.Load.Stolen > robbed })
+}
+
 // why gives a device's role, its machine's load and its uplink's bursts of loss in a period.
 func (w *world) why(d *device, p period) []string {
 	var busiest record.Load
-	for _, e := range w.events[record.Loaded] {
-		if e.Load != nil && e.Load.Machine == d.Machine && (periods{p}).touch(period{e.At.Add(-time.Second), e.At}) && e.Load.Cores >= busiest.Cores {
+	for _, e := range w.loadsIn(d.Machine, p) {
+		if e.Load.Cores >= busiest.Cores {
 			busiest = *e.Load
 		}
 	}
@@ -82,13 +107,17 @@ func (w *world) why(d *device, p period) []string {
 
 // trace adds a device's part in a removal to the phases.
 func (w *world) trace(r *Removal, c *change, d *device, connected period, took, light time.Duration, phases Phases) {
-	bar, entry := calmBar, calmEntry
+	bar, spare, entry := calmBar, calmSpare, calmEntry
 	if r.Troubles != "" {
-		bar, entry = faultyBar, faultyEntry
+		bar, spare, entry = faultyBar, faultySpare, faultyEntry
 	}
 	hops := w.route(d, c.device)
-	if phases.at(bar, d).note(took, light, routeShares(hops, connected.from, took)); len(hops) > 0 {
+	shares := routeShares(hops, connected.from, took)
+	if phases.at(bar, d).note(took, light, shares); len(hops) > 0 {
 		r.Ways[hops[0].way()]++
+	}
+	if w.hadSpareCores(d, period{connected.from, connected.from.Add(took)}) {
+		phases.at(spare, d).note(took, light, shares)
 	}
 	if c.entry == nil {
 		return

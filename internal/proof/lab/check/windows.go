@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -54,6 +55,36 @@ func (w *world) windows() []Window {
 	return windows
 }
 
+// telling returns the final samples, and of the others enough to find the same windows: each label's first,
+// and the pairs that begin or end a window first, among vouchers and among the others.
+func (w *world) telling() (needed []*record.Event) {
+	type edge struct {
+		from, to       string
+		end, byVoucher bool
+	}
+	first, last := map[edge][]*record.Event{}, map[*device]*record.Event{}
+	for _, b := range w.events[record.Sampled] {
+		d, label := w.byName[b.Device], edge{to: b.Sample.Label, end: true}
+		if first[label] == nil || b.Sample.Label == record.Final {
+			first[label], needed = []*record.Event{}, append(needed, b)
+		}
+		if a := last[d]; d != nil && a != nil && d.ranBetween(a, b) {
+			for i, end := range []bool{false, true} {
+				key, pair := edge{a.Sample.Label, b.Sample.Label, end, d.Voucher}, []*record.Event{a, b}
+				if len(first[key]) == 0 || pair[i].At < first[key][i].At {
+					first[key] = pair
+				}
+			}
+		}
+		last[d] = b
+	}
+	return slices.Concat(append(slices.Collect(maps.Values(first)), needed)...)
+}
+
+func (d *device) ranBetween(a, b *record.Event) bool {
+	return a.At < b.At && !d.down.touch(period{a.At, b.At}) && b.At <= min(d.stolen, d.leaving)
+}
+
 // window compares the devices that ran from one sample to the other.
 func (w *world) window(before, after map[string]*record.Event) (Window, bool) {
 	sizes := map[string]int{}
@@ -63,7 +94,7 @@ func (w *world) window(before, after map[string]*record.Event) (Window, bool) {
 	x := Window{during: period{forever, forever}}
 	for _, d := range w.devices {
 		a, b := before[d.Name], after[d.Name]
-		if a == nil || b == nil || b.At <= a.At || d.down.touch(period{a.At, b.At}) || min(d.stolen, d.leaving) < b.At {
+		if a == nil || b == nil || !d.ranBetween(a, b) {
 			continue
 		}
 		x.during = period{min(x.during.from, a.At), min(x.during.to, b.At)}

@@ -18,6 +18,7 @@ type world struct {
 	// lead is true in the one world that also judges what concerns no device.
 	lead          bool
 	byName, byKey map[string]*device
+	loadsOf       map[int][]*record.Event
 	// struck holds the devices that some fault names.
 	struck []*device
 	network
@@ -91,7 +92,7 @@ func newWorld(r *record.Record, lead bool, owns func(name string) bool) *world {
 
 // sketch reads the faults, the commands and the log.
 func sketch(r *record.Record, lead bool, owns func(name string) bool) *world {
-	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, byKey: map[string]*device{}, loose: map[string]record.Time{}}
+	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, byKey: map[string]*device{}, loadsOf: map[int][]*record.Event{}, loose: map[string]record.Time{}}
 	for _, info := range r.Devices {
 		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}, probed: map[*device]bool{}}
 		if d.Joining {
@@ -184,6 +185,8 @@ func (w *world) take(e *record.Event) {
 		w.takeFault(e)
 	case record.KeyLent:
 		w.loosen(e.Text, e.At)
+	case record.Loaded:
+		w.loadsOf[e.Load.Machine] = append(w.loadsOf[e.Load.Machine], e)
 	}
 	d := w.byName[e.Device]
 	if d == nil {

@@ -21,6 +21,7 @@ type File string
 const (
 	Requests File = "requests"
 	Outline  File = "outline"
+	Profiles File = "profiles"
 	Findings File = "findings"
 )
 

@@ -34,6 +34,7 @@ type Phase uint8
 const (
 	Seeded Phase = iota + 1 // its devices have their state
 	Leased                  // its daemons are up
+	Ended                   // its daemons need those of the others no longer
 	Done                    // it needs nothing more from the others
 )
 

@@ -95,6 +95,8 @@ func (e Event) whole() bool {
 		return e.Sample != nil
 	case Offered:
 		return e.Offer != nil
+	case Loaded:
+		return e.Load != nil
 	case Faulted:
 		return e.Fault != nil
 	default:

@@ -227,7 +227,7 @@ func TestMachinesWithReservedCoresGetFewerDaemons(t *testing.T) {
 			}
 		}
 		for machine := range machines {
-			if free[machine] < 1 || sharing[machine] > 55*free[machine] {
+			if free[machine] < 1 || sharing[machine] > 55*free[machine] || free[machine] == 1 && sharing[machine] > 20 {
 				t.Errorf("%s: machine %d has %d cores for %d daemons", name, machine, free[machine], sharing[machine])
 			}
 		}

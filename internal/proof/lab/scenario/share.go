@@ -24,10 +24,11 @@ func (p *Plan) Share(machines int) []int {
 		}
 	}
 	machine, load := make([]int, len(p.Devices)), make([]int, machines)
+	free := slices.Repeat([]int{p.machineCores()}, machines)
 	weight := p.weigher(machines)
 	assign := func(part []Device, to int) {
 		for _, d := range part {
-			machine[d.Index] = to
+			machine[d.Index], free[to] = to, free[to]-d.Cores
 		}
 	}
 	signing, share := p.SitesOf(places), (weight(p.Devices)+machines-1)/machines
@@ -57,10 +58,14 @@ func (p *Plan) Share(machines int) []int {
 	for _, part := range slices.Insert(parts, large, withHub...) {
 		idlest := slices.Index(load, slices.Min(load))
 		assign(part, idlest)
-		load[idlest] += weight(part)
+		if load[idlest] += weight(part); free[idlest] <= 1 && free[idlest] < p.machineCores() {
+			load[idlest] = max(load[idlest], 2*share) // the lab and the kernel need the last core, beside such busy daemons
+		}
 	}
 	return machine
 }
+
+func (p *Plan) machineCores() int { return cmp.Or(int(p.MachineCores), 8) }
 
 // A device weighs plainWeight, and twice that at a site of crowd devices, where it greets each of the others as they start.
 const plainWeight, crowd = 8, 3000
@@ -71,7 +76,7 @@ func (p *Plan) weigher(machines int) func([]Device) int {
 		size := p.Sites[d.Site].Devices
 		return plainWeight + min(plainWeight*size/crowd, plainWeight*len(p.Devices)/10/size) // no site takes over a tenth from the rest
 	}
-	sharing, cores := 0, machines*cmp.Or(int(p.MachineCores), 8)
+	sharing, cores := 0, machines*p.machineCores()
 	for _, d := range p.Devices {
 		if cores -= d.Cores; d.Cores == 0 {
 			sharing += own(&d)
