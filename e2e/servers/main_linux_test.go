@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -66,6 +67,8 @@ func play() {
 	fmt.Printf("%d clients\n%-9s %8s %8s %8s %7s %9s %9s %9s\n", *clientCount, "event", "median", "worst", "over 3 s", "cores", "peak", "beyond", "peak")
 	fmt.Printf("%-9s %8s %8s %8s %7s %9s %9s %9s\n", "", "silence", "", "", "", "cores", "data /s", "beyond")
 	for event := range strings.SplitSeq(*events, ",") {
+		runtime.GC() // or this process's collector stalls all the clients at once, in the middle of the event
+		time.Sleep(3 * time.Second)
 		server.arrivals.reset()
 		lasts := 10
 		switch event {

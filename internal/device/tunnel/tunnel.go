@@ -55,6 +55,7 @@ type Mux interface {
 	session.Mux
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	HandleTunnel(handler func(...packet.Run) (rest func()))
+	HandleCallers(f func(wire.Key))
 	LocalAddr() netip.AddrPort
 	Way(to packet.Remote) packet.Way
 }
@@ -206,6 +207,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	cfg.Mux.Handle(packet.Handshakes, t.receiveEnvelope)
 	cfg.Mux.Handle(packet.Echoes, t.receiveEnvelope)
 	cfg.Mux.HandleTunnel(t.phones.roaming.Before(t.receive))
+	cfg.Mux.HandleCallers(t.sessions.Recall)
 	t.reading.Go(t.serveStack)
 	t.running.Go(t.serveShaper)
 	t.running.Go(t.serveRepeats)

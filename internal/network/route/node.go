@@ -48,6 +48,7 @@ type Node struct {
 	budgets    *load.Budgets
 	handshakes *load.Handshakes
 	strangers  *load.Strangers
+	who        *load.Who
 	dialer     *dial.Dialer
 	sender     *send.Sender
 	courier    *send.Courier
@@ -89,7 +90,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n.crowd = liveness.NewCrowd(ev, table)
 	n.timeouts = liveness.NewTimeouts(ev, m, n.crowd)
 	n.ranking = rank.New(ev, table)
-	n.budgets, n.handshakes = load.NewBudgets(ev, table), load.NewHandshakes(ev)
+	n.budgets, n.handshakes, n.who = load.NewBudgets(ev, table), load.NewHandshakes(ev), load.NewWho(ev)
 	n.dialer = dial.New(ev, table, m, n.timeouts, n.budgets)
 	n.sender = send.New(ev, table, m, n.timeouts, func(p *peers.Peer, pkt packet.Packet) { n.mtu.Sending(p, &pkt) })
 	held, lookups := send.NewHeld(n.sender, cfg.Leased), send.NewLookups(ev, table, m, n.timeouts)
@@ -241,6 +242,7 @@ func (n *Node) chores() {
 	ev.Dir.Review()
 	n.crowd.Count()
 	n.handshakes.Forget()
+	n.who.Forget()
 	n.record.Describe()
 	n.address.AskForCall()
 	n.record.CheckWayOut()

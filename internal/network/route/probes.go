@@ -20,6 +20,13 @@ func (n *Node) receiveProbe(p *peers.Peer, body []byte, r peers.Path) error {
 	if verdict == probe.Nothing && !familiar && !n.strangers.AllowSource(r) {
 		return nil
 	}
+	switch {
+	case familiar:
+	case verdict == probe.Nothing:
+		n.who.Probed(r, 0)
+	default:
+		n.who.Probed(r, pr.Answer.At)
+	}
 	if m.Crowd > 0 {
 		n.crowd.Take(p, uint16(m.Crowd))
 	}
@@ -91,6 +98,9 @@ func (n *Node) answered(p *peers.Peer, r peers.Path, pr *probe.Probe) {
 	}
 	if at > p.Confirmed {
 		p.RTT.Measure(ev.Now - at)
+	}
+	if was.None() && n.who.SentData(r) {
+		ev.Out.Callers = append(ev.Out.Callers, p.Key)
 	}
 	n.peers.Adopt(p, r)
 	p.Took, p.Confirmed, p.Heard = ev.Now-at, max(at, p.Confirmed), ev.Now

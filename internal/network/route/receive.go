@@ -95,14 +95,8 @@ func (n *Node) arrive(pkt packet.Packet, from peers.Path, sender *peers.Peer) {
 	}
 }
 
-// answerWho probes a peer that has asked for that. A crowded one goes on asking while the first probe waits in its queue.
+// answerWho probes a peer that has asked for that.
 func (n *Node) answerWho(p *peers.Peer, from peers.Path) {
-	if turn := n.crowd.FarTurn(p); turn > 0 {
-		if n.ev.Within(turn/2, p.ChallengedAt) {
-			return
-		}
-		p.ChallengedAt = n.ev.Now
-	}
 	if n.strangers.AllowSource(from) {
 		n.prober.Ping(p, from, probe.Probe{Opening: true})
 	}
@@ -135,7 +129,8 @@ func (n *Node) wait(arrival early, first bool) {
 
 // askWho asks the source of a packet to probe this device. If it came through relays, origin is the ID that they gave.
 func (n *Node) askWho(from peers.Path, origin wire.Key, pkt *packet.Packet) {
-	if pkt.Type != packet.Who && n.strangers.MayAskWho(from, packet.IDOf(origin)) {
+	ownData := len(pkt.Relays) == 0 && pkt.Type == packet.Tunnel && !pkt.Keepalive()
+	if pkt.Type != packet.Who && n.who.MayAsk(from, packet.IDOf(origin), ownData) {
 		n.sender.On(&peers.Peer{Key: origin}, from, packet.Packet{Type: packet.Who})
 	}
 }

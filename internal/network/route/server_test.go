@@ -101,14 +101,18 @@ func TestACrowdedServerDoesNotMultiplyRelayedProbes(t *testing.T) {
 	}
 }
 
-func TestAClientAmongTenThousandRepeatsItselfOnceASecondAtMost(t *testing.T) {
+// The server paces its questions by its own queue, which a client cannot see.
+func TestAClientAmongTenThousandProbesOnlyOnceForEachQuestion(t *testing.T) {
 	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, _ *bool) {
 		at := route.Hop{Addr: laptop.routeTo(server).Addr}
 		laptop.take(at, packet.Packet{Type: packet.Message, From: server.key, To: laptop.key, Channel: packet.Probes, Body: probe.Message{Crowd: 10_000}.Encode()})
 		server.deaf = func(route.Hop, packet.Packet) bool { return true }
 		laptop.sent = nil
-		w.every(timing.Who, func() { laptop.take(at, packet.Packet{Type: packet.Who}) })
-		if w.wait(3500 * time.Millisecond); laptop.count(packet.Probes) != 4 {
+		for _, pause := range []time.Duration{500, 500, 1000, 1500} {
+			laptop.take(at, packet.Packet{Type: packet.Who})
+			w.wait(pause * time.Millisecond)
+		}
+		if laptop.count(packet.Probes) != 4 {
 			t.Errorf("it answered %d times who it is", laptop.count(packet.Probes))
 		}
 	})

@@ -45,12 +45,13 @@ type Mux struct {
 	relay    relay
 	recent   recent
 	notices  notices
+	callers  callers
 	counts   counters
 	// unsaved is the cache that is next to be written. saving is held while one is.
 	unsaved atomic.Pointer[[]byte]
 	saving  sync.Mutex
 
-	// ticking lets Close wait for the timer's goroutines.
+	// ticking lets Close wait for the timer's goroutines, and for work that was put aside.
 	ticking sync.RWMutex
 
 	// removals joins members' removals, so that no other pieces can displace theirs.
@@ -87,7 +88,7 @@ func Open(config Config) (*Mux, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(queuePatience), newPacketConn(m), config.Key.Exchange(), nil
 	m.removals.Asks, m.repairs.serial = true, rand.Uint32()
-	m.relay.waiting.patience = queuePatience
+	m.relay.waiting.patience, m.callers.exchanges = queuePatience, newExchanges()
 	m.links.Store(new(route.Links))
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
@@ -171,6 +172,11 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 	}
 	for i := range effects.Delivered {
 		m.deliver(&effects.Delivered[i])
+	}
+	if handler := m.callers.handler.Load(); handler != nil {
+		for _, key := range effects.Callers {
+			(*handler)(key)
+		}
 	}
 	if effects.Changed {
 		signal(m.changed)

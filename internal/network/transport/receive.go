@@ -85,7 +85,7 @@ func (m *Mux) receive(data []byte, segment int, tos packet.TOS, from route.Hop, 
 	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
-		if pkt.Type != packet.Sealed || !pkt.Arrived() || m.open(&pkt, from) {
+		if sealed := pkt.Type == packet.Sealed && pkt.Arrived(); !sealed || !m.openAside(&pkt, data, from) && m.open(&pkt, from) {
 			m.take(pkt, from)
 		}
 	}
@@ -130,7 +130,7 @@ func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker
 		// It is a stock phone's, or from a peer whose address has changed. WireGuard can tell.
 		m.handOver(first.Type, run, packet.Remote{Addr: hop.Addr}, w)
 		if first.Body[0] == tunnelData && !m.tunnels.phones.get(hop.Addr) {
-			m.sample(new(atomic.Int64), true, show)
+			m.showUnknown(hop, first)
 		}
 	case from == nil && owner != nil && v.IsBarred(owner.Key): // a thief keeps sending, and must not take the node's lock
 		m.counts.drop(wire.ErrBarred)

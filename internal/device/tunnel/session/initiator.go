@@ -41,10 +41,7 @@ type initiating struct {
 func (p *Peer) request(now time.Duration) {
 	if now >= p.nextWanted.get() {
 		p.nextWanted.set(now + laterRepeat)
-		select {
-		case p.table.wanted <- p:
-		default: // the next packet or sweep asks again
-		}
+		p.table.wanted.join(p.key, p)
 	}
 }
 
@@ -121,9 +118,22 @@ func (p *Peer) retransmit(now time.Duration) {
 		crowded = min(crowded, laterRepeat)
 	}
 	if quiet := now - max(a.began, p.used.get()); now-a.sent.Sent >= max(quiet/2, p.table.spacing(), crowded) {
-		a.sent.Sent, a.solicited = now, false
-		a.sent.Handshake = p.dated(a.sent.Handshake)
-		p.post(a.sent)
+		p.repeat(now)
+	}
+}
+
+func (p *Peer) repeat(now time.Duration) {
+	a := p.initiating
+	a.repeatAt, a.sent.Sent, a.solicited = now+laterRepeat, now, false
+	a.sent.Handshake = p.dated(a.sent.Handshake)
+	p.post(a.sent)
+}
+
+// repeatOnRequest is for a sign that the peer has not read the last copy, or that its response was lost.
+func (p *Peer) repeatOnRequest(now time.Duration) {
+	a := p.initiating
+	if a.solicited = true; now-a.sent.Sent >= max(recallGap/2, p.table.spacing()) {
+		p.repeat(now)
 	}
 }
 
@@ -182,7 +192,7 @@ func (p *Peer) finish(keys *wg.Session, life uint64, now time.Duration) {
 // consumeCheck starts a handshake if a daemon is sending on a session that we lack, or invites us to.
 func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
 	room, invites := t.unanswered.Load() < t.invitable(), n.Session == 0
-	if !room && invites && t.peers.find(m.Key) == nil {
+	if !room && invites && t.peers.find(m.Key) == nil || t.initiations.has(m.Key) {
 		return
 	}
 	p := t.Peer(m)
@@ -190,18 +200,18 @@ func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
 		if t.peers.findByIndex(n.Session).peer == p && (p.usable(now) || p.awaited(now)) {
 			return
 		}
-		if s := p.Current(now); s != nil {
+		if s := p.Current(now); s != nil && (s.with == n.Life || s.ours && now-s.made < wg.RekeyTimeout) {
 			p.keepalive(now) // it may only have missed the first packet of our newer session
-			if s.with == n.Life || s.ours && now-s.made < wg.RekeyTimeout {
-				return
-			}
+			return
 		}
 		if p.initiating != nil {
 			p.initiating.solicited = true
 		}
 		switch answered := p.awaited(now) && p.unproven.Load().with == n.Life; {
 		case answered:
-		case room:
+		case invites && p.initiating != nil:
+			p.repeatOnRequest(now)
+		case room && (invites || !p.invited(now)):
 			p.initiate(now, maxInvited)
 		case !invites && p.initiating == nil: // as after a restart among thousands
 			p.invite(now)

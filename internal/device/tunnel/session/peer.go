@@ -40,6 +40,7 @@ type Peer struct {
 
 	used          moment // when the gate last passed a packet
 	nextWanted    moment // when a packet may next prompt a handshake
+	nextRecall    moment // when one that comes on a lost session may
 	nextCheck     moment // when sending asks whether it has lost the session; 0 if it has answered all we sent
 	silentAt      moment // when it will have been too long in answering, or 0
 	keepaliveAt   moment // when we owe it an answer, or 0

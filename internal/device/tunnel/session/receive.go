@@ -37,7 +37,7 @@ func (t *Table) Receive(from wire.Key, n envelope.Message) wire.Refusal {
 	queue, wantsSession := t.replies, false
 	switch n.(type) {
 	case envelope.Initiation:
-		queue, wantsSession = t.initiations, true
+		queue, wantsSession = nil, true
 	case envelope.Check:
 		queue, wantsSession = t.checks, true
 	case envelope.Declined:
@@ -48,6 +48,10 @@ func (t *Table) Receive(from wire.Key, n envelope.Message) wire.Refusal {
 			t.decline(from, nil)
 		}
 		return refusal
+	}
+	if queue == nil {
+		t.initiations.join(from, &received{from, n})
+		return ""
 	}
 	select {
 	case queue <- &received{from, n}:

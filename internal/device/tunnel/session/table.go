@@ -94,9 +94,10 @@ type Table struct {
 	changed, peopled chan struct{}
 
 	// Handshakes queue by kind, so that new work cannot crowd out what is half done.
-	wanted                       chan *Peer
-	replies, initiations, checks chan *received
-	bare                         chan *bare
+	wanted, recalls *line[*Peer]
+	initiations     *line[*received]
+	replies, checks chan *received
+	bare            chan *bare
 	// unanswered counts the daemons that are being asked, and have no session.
 	unanswered atomic.Int32
 	// These guard against floods of bare messages.
@@ -108,8 +109,8 @@ type Table struct {
 func New(ctx context.Context, cfg Config) *Table {
 	t := &Table{
 		cfg: cfg, ctx: ctx, start: time.Now(), declines: rate.NewLimiter(100, 100), lookups: rate.NewLimiter(100, 100),
-		changed: make(chan struct{}, 1), peopled: make(chan struct{}, 1), wanted: make(chan *Peer, queuedControl), bare: make(chan *bare, queuedControl),
-		replies: make(chan *received, queuedControl), initiations: make(chan *received, queuedControl), checks: make(chan *received, queuedControl),
+		changed: make(chan struct{}, 1), peopled: make(chan struct{}, 1), wanted: newLine[*Peer](), recalls: newLine[*Peer](), bare: make(chan *bare, queuedControl),
+		replies: make(chan *received, queuedControl), initiations: newLine[*received](), checks: make(chan *received, queuedControl),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*Peer{}, map[uint32]indexed{}, map[*Peer]struct{}{}
 	t.endpoints.phones = map[wire.Key]fence.Endpoint{}

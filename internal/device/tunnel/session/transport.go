@@ -24,7 +24,7 @@ func (t *Table) Find(index uint32) *Session { return t.peers.findByIndex(index).
 func (t *Table) Decrypt(s *Session, buf, message []byte, run *packet.Run, now time.Duration) ([]byte, wire.Refusal) {
 	if s == nil || now >= s.ends() {
 		if len(message) > wg.Overhead {
-			t.unknownSession(run.From.Key, now)
+			t.Recall(run.From.Key)
 		}
 		if t.cfg.HasPhones() && t.lookups.Allow() {
 			_ = t.ReceiveBare(message[:wg.Overhead], run.From) // it is dropped either way
@@ -39,16 +39,6 @@ func (t *Table) Decrypt(s *Session, buf, message []byte, run *packet.Run, now ti
 		return nil, ErrCongested
 	}
 	return opened, ""
-}
-
-// unknownSession takes a packet on a session that we lack, as after a restart, for a sign that its sender wants one.
-// Anyone can forge that, so it starts a handshake only with a daemon that has no session.
-func (t *Table) unknownSession(from wire.Key, now time.Duration) {
-	if m, ok := t.cfg.View().Member(from); ok && !m.Phone() && t.cfg.Refuses(from) == "" {
-		if p := t.Peer(m); p.current.Load() == nil {
-			p.request(now)
-		}
-	}
 }
 
 // Accept takes what Decrypt opened, and returns the packets in the messages that are new. The gate has yet to judge them.

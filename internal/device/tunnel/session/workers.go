@@ -11,7 +11,7 @@ import (
 const (
 	queuedControl = 1024
 	// maxShakers bounds the goroutines that work on handshakes. They leave a core for removal orders, if there are two.
-	maxShakers = 4
+	maxShakers = 16
 	// idleAfter is long enough for both ends' sessions to have expired.
 	idleAfter = wg.RejectAfterTime + 20*time.Second
 	// giveUpAfter is how long a packet waits for a session, and so how long a peer
@@ -33,10 +33,14 @@ func (t *Table) handshakeWorker() {
 			case <-t.ctx.Done():
 				return
 			case l = <-t.replies:
-			case l = <-t.initiations:
+			case <-t.initiations.ready:
+				l = t.initiations.next()
 			case l = <-t.checks:
-			case p := <-t.wanted:
-				p.connect()
+			case <-t.wanted.ready:
+				t.wanted.next().connect()
+			case <-t.recalls.ready:
+				p := t.recalls.next()
+				p.act(p.recall)
 			case b := <-t.bare:
 				if refusal := t.readBare(b); refusal != "" {
 					t.cfg.Dropped(refusal, 1)

@@ -234,6 +234,7 @@ func (n *Node) Send(to wire.Key, _ packet.Channel, body []byte) {
 
 func (n *Node) Handle(_ packet.Channel, f func(wire.Key, []byte)) { n.handler.Store(&f) }
 func (n *Node) HandleTunnel(f func(...packet.Run) func())         { n.Receiver.Store(&f) }
+func (n *Node) HandleCallers(func(wire.Key))                      {}
 func (n *Node) LocalAddr() netip.AddrPort                         { return netip.AddrPortFrom(netip.IPv4Unspecified(), 1) }
 
 func (n *Node) SendTunnel(to packet.Remote, tos packet.TOS, packets ...[]byte) {

@@ -80,6 +80,8 @@ type Effects struct {
 	// Delivered holds the messages, and the tunnel and link packets, that are for this device.
 	// Only Receive and Tick deliver any.
 	Delivered []packet.Packet
+	// Callers lists the peers that have proved their first address, from which they had sent a tunnel's data.
+	Callers []wire.Key
 	// Snapshots replace the earlier ones of the same keys.
 	Snapshots []Snapshot
 	// Changed is set when Surroundings may have changed.

@@ -3,16 +3,13 @@ package load
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/column"
-	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route/event"
 	"qmesh/internal/network/route/peers"
-	"qmesh/internal/network/timing"
 )
 
 // Strangers bounds the work for sources that have proved nothing, and for keys that are no members'.
@@ -24,20 +21,7 @@ type Strangers struct {
 	seed       uint64
 	// sources is shared by hosts that hash alike, so that forging them costs no memory.
 	sources [256]*rate.Limiter
-	// asked is when a source, hashed likewise, was last asked who it is.
-	// Its size bounds how fast a server that has restarted can find its clients: at 10,000 a second.
-	asked *[1024]asked
 }
-
-// asked counts the questions that one source has been asked in a row, the last of them at some time.
-type asked struct {
-	at     time.Duration
-	source uint16
-	count  uint8
-}
-
-// A source that has left eagerWho questions unanswered, as a removed device must, is asked once a second.
-const eagerWho = 30
 
 // NewStrangers returns full allowances. seed keys the hash of sources.
 func NewStrangers(ev *event.Context, table *peers.Table, seed uint64) *Strangers {
@@ -77,24 +61,6 @@ func (s *Strangers) AllowSource(r peers.Path) bool {
 
 // AllowNewcomer charges the key exchange with a stranger.
 func (s *Strangers) AllowNewcomer() bool { return s.allow(s.newcomers) }
-
-// MayAskWho keeps a stream from an unknown source from drawing a question for each packet.
-func (s *Strangers) MayAskWho(from peers.Path, claimed packet.ID) bool {
-	source := s.hash(from, uint64(from.Addr.Port())^uint64(claimed))
-	if s.asked == nil {
-		s.asked = new([1024]asked)
-	}
-	last := &s.asked[source%len(s.asked)]
-	since, same := s.ev.Now-last.at, last.source == uint16(source)
-	switch mute := same && last.count == eagerWho; {
-	case since < timing.Who, mute && since < time.Second:
-		return false
-	case !same, since > timing.Early:
-		last.count = 0
-	}
-	*last = asked{s.ev.Now, uint16(source), min(last.count+1, eagerWho)}
-	return true
-}
 
 // Admit reports whether to take a packet from a peer. A device that is waiting or far
 // behind knows nobody, so the strangers that it turned to are not limited.

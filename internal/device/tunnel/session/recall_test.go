@@ -1,0 +1,103 @@
+package session_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/session"
+	. "qmesh/internal/device/tunnel/tunneltest"
+	"qmesh/internal/device/tunnel/wg"
+)
+
+// restart gives clients sessions with a server that then restarts.
+func restart(server *Node, clients []*Node) *Node {
+	for _, client := range clients {
+		Stream(client, server)
+	}
+	time.Sleep(20 * time.Second)
+	server.Close()
+	return server.World.Up("server")
+}
+
+// With no room the server invites its client, and otherwise it starts the handshake.
+func TestEachLostMessageAfterARestartCostsOnePacketOfAFlow(t *testing.T) {
+	for _, room := range []bool{true, false} {
+		for lost := range 4 {
+			SimulateCase(t, fmt.Sprintf("room %v, message %d", room, lost), func(t *testing.T) {
+				server, clients := serverOf(t, session.MaxUnanswered+1)
+				client, others := clients[0], clients[1:]
+				server, seen := restart(server, clients[:1]), 0
+				server.World.SetLoss(func(from, to *Node, body []byte) bool {
+					if isData := wg.KindOf(body) == wg.Transport && len(body) > wg.Overhead; isData || from != client && to != client {
+						return !isData
+					}
+					seen++
+					return seen-1 == lost
+				})
+				for _, other := range others {
+					if !room {
+						server.SendTo(other)
+					}
+				}
+				time.Sleep(time.Millisecond)
+				for range 3 {
+					client.SendTo(server)
+					time.Sleep(500 * time.Millisecond)
+				}
+				if server.Got(client) == 0 {
+					t.Error("three packets were lost")
+				}
+			})
+		}
+	}
+}
+
+func TestAnInvitedClientsCheckStartsNoSecondHandshake(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		server, clients := serverOf(t, session.MaxUnanswered+1)
+		client, initiations := clients[0], 0
+		server.World.SetLoss(func(_, to *Node, body []byte) bool {
+			if m, _ := envelope.Decode(body); to == client {
+				if _, initiates := m.(envelope.Initiation); initiates {
+					initiations++
+				}
+			}
+			return true
+		})
+		for _, other := range clients[1:] {
+			server.SendTo(other)
+		}
+		time.Sleep(time.Millisecond)
+		server.Sessions().Recall(client.Member.Key)
+		time.Sleep(time.Second)
+		server.TakeEnvelope(client.Member.Key, envelope.Check{Session: 1}.Encode())
+		if time.Sleep(time.Second); initiations > 0 {
+			t.Errorf("the server sent %d initiations", initiations)
+		}
+	})
+}
+
+func TestOneMembersRepeatsCrowdOutNoOthersInitiation(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		server, clients := serverOf(t, 2)
+		sent := map[*Node][]byte{}
+		server.World.SetLoss(func(from, _ *Node, body []byte) bool { sent[from] = body; return true })
+		for _, client := range clients {
+			client.SendTo(server)
+		}
+		time.Sleep(time.Millisecond)
+		server.World.SetLoss(nil)
+		server.Sessions().Peer(clients[0].Member)
+		server.Sessions().WhileLocked(clients[0].Member.Key, func() { // which holds up the workers
+			for range 2 * session.QueuedControl {
+				server.TakeEnvelope(clients[0].Member.Key, sent[clients[0]])
+			}
+			server.TakeEnvelope(clients[1].Member.Key, sent[clients[1]])
+		})
+		if time.Sleep(5 * server.World.Delay); server.Got(clients[1]) != 1 {
+			t.Error("the other's handshake was dropped")
+		}
+	})
+}
