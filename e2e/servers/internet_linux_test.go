@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -52,7 +53,9 @@ func newInternet(hosts int) *internet {
 	var conns []*ipv4.PacketConn
 	for i := range ports {
 		conn := must(net.ListenUDP("udp4", &net.UDPAddr{Port: firstPort + i}))
-		check(conn.SetReadBuffer(4 << 20))
+		check(must(conn.SyscallConn()).Control(func(fd uintptr) { // SetReadBuffer stops at rmem_max
+			check(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUFFORCE, 4<<20))
+		}))
 		conns = append(conns, ipv4.NewPacketConn(conn))
 		check(conns[i].SetControlMessage(ipv4.FlagDst, true))
 	}

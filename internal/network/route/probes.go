@@ -37,6 +37,7 @@ func (n *Node) receiveProbe(p *peers.Peer, body []byte, r peers.Path) error {
 		n.upgrader.JoinPunch(p, pr)
 	}
 	if pr.Asks() {
+		n.crowd.CountIfGrown()
 		n.answer(p, pr, r, len(body))
 	}
 	switch strayed := pr.Answers() && r.UDP() && n.search.Busy(p); {

@@ -97,7 +97,7 @@ func (n *Node) arrive(pkt packet.Packet, from peers.Path, sender *peers.Peer) {
 
 // answerWho probes a peer that has asked for that.
 func (n *Node) answerWho(p *peers.Peer, from peers.Path) {
-	if n.strangers.AllowSource(from) {
+	if n.search.Asked(p, from) && n.strangers.AllowSource(from) {
 		n.prober.Ping(p, from, probe.Probe{Opening: true})
 	}
 }

@@ -104,13 +104,12 @@ func TestACrowdedServerDoesNotMultiplyRelayedProbes(t *testing.T) {
 // The server paces its questions by its own queue, which a client cannot see.
 func TestAClientAmongTenThousandProbesOnlyOnceForEachQuestion(t *testing.T) {
 	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, _ *bool) {
-		at := route.Hop{Addr: laptop.routeTo(server).Addr}
-		laptop.take(at, packet.Packet{Type: packet.Message, From: server.key, To: laptop.key, Channel: packet.Probes, Body: probe.Message{Crowd: 10_000}.Encode()})
+		at := toldOfCrowd(laptop, server, 10_000)
 		server.deaf = func(route.Hop, packet.Packet) bool { return true }
 		laptop.sent = nil
-		for _, pause := range []time.Duration{500, 500, 1000, 1500} {
+		for _, pause := range []time.Duration{time.Second / 2, time.Second / 2, time.Second, 3 * time.Second / 2} {
 			laptop.take(at, packet.Packet{Type: packet.Who})
-			w.wait(pause * time.Millisecond)
+			w.wait(pause)
 		}
 		if laptop.count(packet.Probes) != 4 {
 			t.Errorf("it answered %d times who it is", laptop.count(packet.Probes))
@@ -137,4 +136,70 @@ func TestASparseFlowLeavesACutPathBeforeItsNextPacket(t *testing.T) {
 			t.Errorf("the packet has not come, and the route is %v", laptop.routeTo(server).Kind)
 		}
 	})
+}
+
+// toldOfCrowd has a laptop hear that its server has so many clients, and returns the server's hop.
+func toldOfCrowd(laptop, server *device, size probe.Crowd) route.Hop {
+	at := route.Hop{Addr: laptop.routeTo(server).Addr}
+	laptop.take(at, packet.Packet{Type: packet.Message, From: server.key, To: laptop.key, Channel: packet.Probes, Body: probe.Message{Crowd: size}.Encode()})
+	return at
+}
+
+func TestAClientLeavesItsSearchToAServerThatAsksButNotToAForger(t *testing.T) {
+	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, acks *bool) {
+		at := toldOfCrowd(laptop, server, 10_000)
+		w.Cut([]*simnet.Host{laptop.host}, []*simnet.Host{server.host})
+		laptop.sent, *acks = nil, false
+		ask := func() { laptop.take(at, packet.Packet{Type: packet.Who}) }
+		w.every(1500*time.Millisecond, ask)
+		if w.wait(3500 * time.Millisecond); laptop.count(packet.Probes) != 3 {
+			t.Errorf("three questions drew %d probes", laptop.count(packet.Probes))
+		}
+		if w.wait(2 * timing.FarTurn); laptop.routeTo(server).Kind != route.Relayed {
+			t.Errorf("its route is %v", laptop.routeTo(server).Kind)
+		}
+	})
+}
+
+func TestACrowdsClientSurveysOnlyIfItsPathIsStillLossyInItsTurn(t *testing.T) {
+	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, _ *bool) {
+		toldOfCrowd(laptop, server, 200)
+		lose := func() { laptop.LosesData(w.Now(), server.key); laptop.flush() }
+		laptop.sent = nil
+		lose()
+		if w.wait(15 * time.Second); laptop.count(packet.Probes) > 0 {
+			t.Errorf("one spell of loss drew %d probes", laptop.count(packet.Probes))
+		}
+		w.every(time.Second, lose)
+		if w.wait(12 * time.Second); laptop.count(packet.Probes) < 10 {
+			t.Errorf("lasting loss drew %d probes", laptop.count(packet.Probes))
+		}
+	})
+}
+
+func TestACrowdIsToldOfItselfWhileItGathers(t *testing.T) {
+	t.Parallel()
+	uplinks, specs := []simnet.Uplink{public, public}, []spec{{0, true}, {site: 1}}
+	for i := range 250 {
+		uplinks, specs = append(uplinks, hard), append(specs, spec{site: 2 + i})
+	}
+	w := newWorld(t, 1, uplinks, specs)
+	server, told := w.devices[1], false
+	w.link(server, w.devices[0])
+	w.wait(10 * time.Second)
+	server.sent = nil
+	for _, d := range w.devices[2:] {
+		ask := probe.Message{Probe: probe.Probe{Ask: probe.Challenge{At: 1}, Opening: true}}
+		relayed := packet.Packet{Type: packet.Message, From: d.key, To: server.key, Channel: packet.Probes, Body: ask.Encode()}
+		for range 2 {
+			server.take(route.Hop{Addr: w.devices[0].host.Endpoint(simnet.Port)}, relayed.Wrap(packet.Forwarded, d.key))
+		}
+	}
+	for _, s := range server.sent {
+		m, _ := probe.Decode(s.Packet.Body)
+		told = told || m.Crowd > 0
+	}
+	if !told {
+		t.Error("no answer said so")
+	}
 }

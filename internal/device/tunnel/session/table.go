@@ -11,10 +11,10 @@ import (
 	"crypto/ecdh"
 	"maps"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/ratelimiter"
 
@@ -123,12 +123,11 @@ func New(ctx context.Context, cfg Config) *Table {
 func (t *Table) Run() {
 	t.shares.Init()
 	defer t.shares.Close()
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for range min(max(runtime.GOMAXPROCS(0)-1, 1), maxShakers) {
-		workers.Go(t.handshakeWorker)
-	}
+	var workers errgroup.Group
+	workers.SetLimit(min(max(runtime.GOMAXPROCS(0)-1, 1), maxShakers))
+	workers.Go(func() error { return t.shakeHands(&workers, true) })
 	t.housekeep()
+	_ = workers.Wait() // none fails
 }
 
 // Close forgets every peer and its keys. Run must have returned, and packets must have stopped.

@@ -3,6 +3,8 @@ package session
 import (
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/wg"
@@ -22,35 +24,49 @@ const (
 	tidyAfter = 100 * time.Millisecond
 )
 
-// handshakeWorker works on handshakes. Replies go first, since they finish one.
-func (t *Table) handshakeWorker() {
-	for {
-		var l *received
+// shakeHands works on handshakes, and calls helpers while more work waits. The first worker stays until the table ends.
+func (t *Table) shakeHands(workers *errgroup.Group, first bool) error {
+	for t.ctx.Err() == nil && (first || t.backlog()) {
+		work := t.nextWork()
+		if t.backlog() {
+			workers.TryGo(func() error { return t.shakeHands(workers, false) })
+		}
+		work()
+	}
+	return nil
+}
+
+func (t *Table) backlog() bool {
+	return len(t.replies)+len(t.checks)+len(t.bare)+len(t.initiations.ready)+len(t.wanted.ready)+len(t.recalls.ready) > 0
+}
+
+// nextWork takes replies first, since they finish a handshake.
+func (t *Table) nextWork() func() {
+	var l *received
+	select {
+	case l = <-t.replies:
+	default:
 		select {
+		case <-t.ctx.Done():
+			return func() {}
 		case l = <-t.replies:
-		default:
-			select {
-			case <-t.ctx.Done():
-				return
-			case l = <-t.replies:
-			case <-t.initiations.ready:
-				l = t.initiations.next()
-			case l = <-t.checks:
-			case <-t.wanted.ready:
-				t.wanted.next().connect()
-			case <-t.recalls.ready:
-				p := t.recalls.next()
-				p.act(p.recall)
-			case b := <-t.bare:
+		case l = <-t.checks:
+		case <-t.initiations.ready:
+			l = t.initiations.next()
+		case <-t.wanted.ready:
+			return t.wanted.next().connect
+		case <-t.recalls.ready:
+			p := t.recalls.next()
+			return func() { p.act(p.recall) }
+		case b := <-t.bare:
+			return func() {
 				if refusal := t.readBare(b); refusal != "" {
 					t.cfg.Dropped(refusal, 1)
 				}
 			}
 		}
-		if l != nil {
-			t.read(l)
-		}
 	}
+	return func() { t.read(l) }
 }
 
 // housekeep follows the view, and clears up.

@@ -18,7 +18,8 @@ const (
 	// A crowd asks one question in crowdGap between them, and each gives it crowdPatience for each member to answer.
 	crowdGap, crowdPatience = 100 * time.Millisecond, 10 * time.Millisecond
 	// One beyond the LAN repeats a question once in farGap between them, and each waits from half of timing.FarTurn to all of it.
-	farGap = 200 * time.Microsecond
+	farGap            = 200 * time.Microsecond
+	longestSurveyTurn = 2 * time.Minute
 	// A crowd is told again after retellCrowd, and forgets after twice that.
 	retellCrowd = 5 * time.Minute
 	mostTold    = 1 << 15
@@ -37,7 +38,9 @@ type Crowd struct {
 
 	// size is that of this device's own, and far that of its crowd beyond the LAN. Each is 0 if they are few.
 	size, far int
-	crowds    *column.Column[crowding]
+	// counted is how many peers there were at the last count.
+	counted int
+	crowds  *column.Column[crowding]
 }
 
 // crowding is what a peer has said of its crowd, and when it was last told of this device's.
@@ -55,12 +58,12 @@ func NewCrowd(ev *event.Context, table *peers.Table) *Crowd {
 
 // Count is a chore.
 func (c *Crowd) Count() {
-	if c.size, c.far = 0, 0; c.peers.Len() < leastCrowd {
+	if c.size, c.far, c.counted = 0, 0, c.peers.Len(); c.counted < leastCrowd {
 		return
 	}
 	for p := range c.peers.All() {
 		switch {
-		case !c.ev.Within(timing.Idle, p.UsedAt):
+		case !c.uses(p):
 		case c.peers.OnLAN(p.Path):
 			c.size++
 		case !c.ev.Site.Near(p.Key):
@@ -75,9 +78,22 @@ func (c *Crowd) Count() {
 	}
 }
 
+// CountIfGrown follows a probe, so that a crowd is told of itself while it gathers.
+func (c *Crowd) CountIfGrown() {
+	if c.peers.Len() >= c.counted+max(c.counted/2, leastFarCrowd/2) {
+		c.Count()
+	}
+}
+
+// uses reports whether a peer has a tunnel to this device, or is opening one from afar. Only a hub is probed for other reasons.
+func (c *Crowd) uses(p *peers.Peer) bool {
+	opening := c.ev.Within(timing.Idle, p.ChallengedAt) && !c.ev.IsHub() && !c.peers.OnLAN(p.Path)
+	return opening || c.ev.Within(timing.Idle, p.UsedAt)
+}
+
 // Far returns the size of this device's crowd beyond the LAN, if a peer is one of it, and otherwise 0. Each answer to a probe says so.
 func (c *Crowd) Far(p *peers.Peer) uint16 {
-	if c.far == 0 || !c.ev.Within(timing.Idle, p.UsedAt) || c.ev.Site.Near(p.Key) {
+	if c.far == 0 || !c.uses(p) || c.ev.Site.Near(p.Key) {
 		return 0
 	}
 	return uint16(min(c.far, mostTold))
@@ -107,6 +123,14 @@ func (c *Crowd) FarTurn(p *peers.Peer) time.Duration {
 		return 0
 	}
 	return min(max(time.Duration(c.crowds.Read(p.Slot).size)*farGap, timing.FarTurn/2), timing.FarTurn)
+}
+
+// SurveyTurn is the time over which such a peer's crowd spreads its surveys, or 0.
+func (c *Crowd) SurveyTurn(p *peers.Peer) time.Duration {
+	if !c.Besets(p) {
+		return 0
+	}
+	return min(time.Duration(c.crowds.Read(p.Slot).size)*crowdGap, longestSurveyTurn)
 }
 
 // Questioned follows a peer's question about a tunnel, and returns the size of crowd to tell it of, or 0.

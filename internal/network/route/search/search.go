@@ -57,6 +57,8 @@ type tunnel struct {
 	// oneWay is set when a check finds that the path works though nothing came back on it.
 	oneWay bool
 	acks   acks
+	// probedAt is when a round last probed its path, and askedAt when the peer last asked for a probe there.
+	probedAt, askedAt time.Duration
 }
 
 // A search looks for a path to one peer, in rounds. The first waits for a timeout if there is a path to doubt.
@@ -145,9 +147,27 @@ func (r *Searcher) Tend(p *peers.Peer) {
 		r.end(p)
 		r.needs.Held.Drop(p)
 		r.peers.Touch(p)
-	case r.ev.Due(s.next):
+	case !r.ev.Due(s.next), r.leavesItToPeer(p, s):
+	default:
 		r.obey(p, s, planRound(r.situation(p, s)))
 	}
+}
+
+// Asked follows a peer's question of who this device is, and reports whether to answer. It may have crossed a probe.
+func (r *Searcher) Asked(p *peers.Peer, by peers.Path) (answer bool) {
+	if by != p.Path || !r.needs.Crowd.Besets(p) {
+		return true
+	}
+	t := r.tunnels.Edit(p.Slot)
+	t.askedAt = r.ev.Now
+	return !r.ev.Within(min(p.Took, timing.MinTimeout), t.probedAt)
+}
+
+// leavesItToPeer puts off a round while a crowded peer is asking. That repeats its question if it must, and knows how long its queue is.
+// Anyone can forge the question, so it holds up only a young search.
+func (r *Searcher) leavesItToPeer(p *peers.Peer, s *search) bool {
+	until := min(r.tunnels.Read(p.Slot).askedAt+r.needs.Crowd.FarTurn(p), s.began+2*timing.FarTurn)
+	return !r.ev.Due(until)
 }
 
 func (r *Searcher) situation(p *peers.Peer, s *search) situation {
@@ -179,6 +199,7 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 		ev.Site.Lose(p.Key)
 	}
 	r.peers.Touch(p)
+	r.tunnels.Edit(p.Slot).probedAt = ev.Now
 	prober.Ping(p, p.Path, probe.Probe{Opening: true})
 	switch plan.reach {
 	case itsLANAddress:

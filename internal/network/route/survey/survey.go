@@ -74,6 +74,8 @@ type tunnel struct {
 	surveys timing.Backoff
 	// byLoss is set if it took a thorough survey to beat its other paths.
 	byLoss bool
+	// turnAt is when it may next scout a crowded peer, or 0 if it has not asked to.
+	turnAt time.Duration
 	// retimed is set if its path was timed again, in place of scouting.
 	retimed bool
 }
@@ -117,8 +119,8 @@ func (s *Surveyor) ScoutIfDue(p *peers.Peer) {
 		s.Scout(p, true)
 	case s.ev.Within(gap, max(p.Since, t.scoutedAt)):
 	case p.Took > 2*slack && !late:
-		t.retimed = false
 		s.Scout(p, false)
+		t.retimed = t.retimed && !s.Busy(p)
 	default: // no path could be clearly faster, unless this one has slowed since it was last timed
 		t.scoutedAt, t.retimed = s.ev.Now, late
 		s.needs.Prober.PingPath(p)
@@ -130,7 +132,7 @@ func (s *Surveyor) Scout(p *peers.Peer, thorough bool, also ...peers.Path) {
 	switch now := s.ev.Now; {
 	case s.Busy(p), s.peers.IsLocal(p), !s.peers.Reached(p):
 		return
-	case now < s.tunnels.Read(p.Slot).surveys.At, !s.ev.Take(s.scouts):
+	case now < s.tunnels.Read(p.Slot).surveys.At, len(also) == 0 && s.awaitsTurn(p), !s.ev.Take(s.scouts):
 		return
 	}
 	t, now := s.tunnels.Edit(p.Slot), s.ev.Now
@@ -148,6 +150,24 @@ func (s *Surveyor) Scout(p *peers.Peer, thorough bool, also ...peers.Path) {
 	if s.mayRelay(p) {
 		s.scoutRelays(p)
 	}
+}
+
+// awaitsTurn puts off the survey of a crowded peer, until a random time at which there is still a reason for it.
+// A server that is late makes all its clients' paths seem slow and lossy at once, and their surveys would keep it late.
+func (s *Surveyor) awaitsTurn(p *peers.Peer) bool {
+	turn := s.needs.Crowd.SurveyTurn(p)
+	if turn == 0 {
+		return false
+	}
+	t, now := s.tunnels.Edit(p.Slot), s.ev.Now
+	if now-t.turnAt > timing.Upgrade {
+		t.turnAt, t.returns = now+scoutSoon+time.Duration(s.ev.Rand.Int64N(int64(turn))), 0
+	}
+	if now < t.turnAt {
+		return true
+	}
+	t.turnAt = 0
+	return false
 }
 
 func (s *Surveyor) timeRivals(p *peers.Peer, race *race) {
