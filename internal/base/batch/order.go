@@ -11,6 +11,9 @@ type Flows uint64
 // AllFlows keeps its place among all other batches.
 const AllFlows = ^Flows(0)
 
+// Several reports whether the set has more than one hash.
+func (f Flows) Several() bool { return f&(f-1) != 0 }
+
 // An Order runs the last step of each batch after those of earlier tickets that share a flow with it.
 // Nobody waits for a turn: a step that is early is left to the worker that finishes the one before it.
 type Order struct {

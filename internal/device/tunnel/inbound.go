@@ -22,6 +22,7 @@ import (
 type delivery struct {
 	t      *Tunnel
 	ticket batch.Ticket
+	flows  batch.Flows
 	runs   []packet.Run
 	// opened lies in space, and parts divides it.
 	space   []byte
@@ -70,11 +71,11 @@ func (d *delivery) open() {
 		space = space[len(d.runs[i].Data):]
 	}
 	d.runs = nil
-	flows := ippacket.Flows(d.opened)
+	d.flows = ippacket.Flows(d.opened)
 	if slices.ContainsFunc(d.parts, func(p part) bool { return p.sealed != nil }) { // parity may rebuild any flow's
-		flows = batch.AllFlows
+		d.flows = batch.AllFlows
 	}
-	d.t.inbound.Finish(d.ticket, flows, d.delivering)
+	d.t.inbound.Finish(d.ticket, d.flows, d.delivering)
 }
 
 func (d *delivery) openRun(run *packet.Run, space []byte, now time.Duration) {
@@ -132,8 +133,10 @@ func (d *delivery) deliver() {
 	start, now := 0, d.t.sessions.Uptime()
 	for _, p := range d.parts {
 		admit := func(bufs [][]byte) {
-			if len(bufs) > 0 {
+			if d.flows.Several() {
 				d.grouper.Group(bufs)
+			}
+			if len(bufs) > 0 {
 				d.t.admit(p.session, bufs, now)
 			}
 		}
@@ -147,7 +150,7 @@ func (d *delivery) deliver() {
 	d.t.deliveries.Put(d)
 }
 
-// admit asks the gate about each of a peer's packets.
+// admit asks the gate about each of a peer's packets, or each train of them.
 func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 	v, peer := t.cfg.View(), s.PeerKey()
 	pass := t.filter.Gate.Begin(v, t.cfg.Clock.Now())
@@ -155,8 +158,8 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 	var last policy.Verdict
 	var cleared clearance
 	local, tally := bufs[:0], t.visits.Begin(&pass)
-	for i, buf := range bufs {
-		packet := buf[ippacket.Headroom:]
+	for i, n := 0, 1; i < len(bufs); i, n = i+n, 1 {
+		packet := bufs[i][ippacket.Headroom:]
 		verdict := pass.Check(packet, origin)
 		if verdict.Refusal == "" && t.loopedByPhone(&verdict, packet) {
 			verdict.Refusal = ErrLoop
@@ -174,7 +177,11 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			}
 			continue
 		}
-		tally.Passed(&verdict, len(packet))
+		size := len(packet)
+		if verdict.To == nil && (packet[9] == policy.TCP || !verdict.From.Phone()) { // loopedByPhone reads a datagram's payload
+			n, size = policy.Train(bufs[i:], ippacket.Headroom)
+		}
+		tally.Passed(&verdict, n, size)
 		if verdict != last {
 			t.write(local, cleared)
 			last, cleared, local = verdict, clearanceOf(packet), local[:0]
@@ -191,8 +198,8 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 		case t.prober.TakeReply(packet):
 			t.counts.rx.add(bufs[i : i+1])
 		default:
-			verdict.Translate(packet)
-			local = append(local, buf)
+			verdict.TranslateTrain(bufs[i:i+n], ippacket.Headroom)
+			local = append(local, bufs[i:i+n]...)
 		}
 	}
 	tally.End()

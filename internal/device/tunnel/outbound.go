@@ -65,7 +65,9 @@ func (t *Tunnel) serveStack() {
 func (t *Tunnel) readStack() (rest func(), ok bool) {
 	d := t.departures.Get().(*departure)
 	if staged := t.resubmitted.take(len(d.slots)); len(staged) > 0 {
-		d.judge(d.unpack(staged), staged, true)
+		bufs := d.unpack(staged)
+		d.flows = ippacket.Flows(bufs)
+		d.judge(bufs, staged, true)
 	} else if n, err := t.stack.Read(d.slots, d.sizes, ippacket.Headroom); err != nil {
 		t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
 		return nil, false
@@ -76,7 +78,6 @@ func (t *Tunnel) readStack() (rest func(), ok bool) {
 		t.departures.Put(d)
 		return nil, true
 	}
-	d.flows = ippacket.Flows(d.passed)
 	d.ticket = t.outbound.Take(d.flows)
 	return d.sealing, true
 }
@@ -86,7 +87,9 @@ func (d *departure) group(n int) [][]byte {
 	for i, slot := range d.slots[:n] {
 		d.filled = append(d.filled, slot[:ippacket.Headroom+d.sizes[i]])
 	}
-	d.grouper.Group(d.filled)
+	if d.flows = ippacket.Flows(d.filled); d.flows.Several() {
+		d.grouper.Group(d.filled)
+	}
 	return d.filled
 }
 
@@ -118,8 +121,8 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 	var p *session.Peer
 	var s *session.Session
 	var waits bool
-	for i, buf := range bufs {
-		packet := buf[ippacket.Headroom:]
+	for i, n := 0, 1; i < len(bufs); i, n = i+n, 1 {
+		buf, packet := bufs[i], bufs[i][ippacket.Headroom:]
 		if staged != nil && staged[i].Expired(pass.Now()) {
 			t.counts.drop(session.ErrNoSession, 1)
 			continue
@@ -158,10 +161,14 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 		}
 		switch {
 		case !waits:
-			if verdict.From == nil { // or else it was counted on its way in
-				tally.Passed(&verdict, len(packet))
+			size := len(packet)
+			if staged == nil { // or else each has an expiry of its own
+				n, size = policy.Train(bufs[i:], ippacket.Headroom)
 			}
-			d.pass(&pass, &verdict, buf)
+			if verdict.From == nil { // or else it was counted on its way in
+				tally.Passed(&verdict, n, size)
+			}
+			d.pass(&pass, &verdict, bufs[i:i+n])
 		case staged != nil:
 			t.hold(p, s, staged[i], now)
 		default:
@@ -170,18 +177,18 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 	}
 }
 
-// pass adds a packet to the last stretch.
-func (d *departure) pass(pass *policy.Pass, verdict *policy.Verdict, buf []byte) {
-	s, packet := &d.stretches[len(d.stretches)-1], buf[ippacket.Headroom:]
-	if s.kept {
+// pass adds a train to the last stretch.
+func (d *departure) pass(pass *policy.Pass, verdict *policy.Verdict, train [][]byte) {
+	s := &d.stretches[len(d.stretches)-1]
+	for i := 0; s.kept && i < len(train); i++ {
 		var c session.Staged
-		if repair.Covers(packet) {
+		if packet := train[i][ippacket.Headroom:]; repair.Covers(packet) {
 			c = session.NewStaged(pass, packet)
 		}
 		d.copies = append(d.copies, c)
 	}
-	verdict.Translate(packet)
-	d.passed = append(d.passed, buf)
+	verdict.TranslateTrain(train, ippacket.Headroom)
+	d.passed = append(d.passed, train...)
 	s.end = len(d.passed)
 }
 

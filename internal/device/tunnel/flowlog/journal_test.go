@@ -107,7 +107,7 @@ func (c *clinic) carry(peer *roster.Member, packets ...[]byte) {
 	}
 	for _, packet := range packets {
 		if verdict := pass.Check(packet, origin); verdict.Refusal == "" {
-			tally.Passed(&verdict, len(packet))
+			tally.Passed(&verdict, 1, len(packet))
 		} else {
 			tally.Refused(peer.Key, &verdict, len(packet))
 		}

@@ -30,30 +30,30 @@ type sum struct {
 // Begin starts to count a batch. Call End after its last packet.
 func (j *Journal) Begin(pass *policy.Pass) Tally { return Tally{journal: j, pass: pass} }
 
-// Passed counts the packet that the gate has just let through.
-func (t *Tally) Passed(verdict *policy.Verdict, size int) {
-	t.count(verdict.From, verdict.To, false, size)
+// Passed counts the packet that the gate has just let through, with the rest of its train.
+func (t *Tally) Passed(verdict *policy.Verdict, packets, size int) {
+	t.count(verdict.From, verdict.To, false, packets, size)
 }
 
 // Refused counts the packet from a peer's tunnel that the gate has just stopped.
 func (t *Tally) Refused(peer wire.Key, verdict *policy.Verdict, size int) {
 	if from, ok := t.pass.Layout().Roster.Member(peer); ok && verdict.Refusal != wire.ErrMalformed {
-		t.count(from, nil, true, size)
+		t.count(from, nil, true, 1, size)
 	}
 }
 
-func (t *Tally) count(from, to *roster.Member, refused bool, size int) {
+func (t *Tally) count(from, to *roster.Member, refused bool, packets, size int) {
 	usage := t.pass.Usage()
 	for i := t.used - 1; i >= 0; i-- {
 		if s := &t.sums[i]; s.Usage == *usage && s.refused == refused {
-			s.packets, s.bytes = s.packets+1, s.bytes+uint32(size)
+			s.packets, s.bytes = s.packets+uint32(packets), s.bytes+uint32(size)
 			return
 		}
 	}
 	if t.used == len(t.sums) {
 		t.End()
 	}
-	t.sums[t.used] = sum{*usage, from, to, refused, 1, uint32(size)}
+	t.sums[t.used] = sum{*usage, from, to, refused, uint32(packets), uint32(size)}
 	t.used++
 }
 
