@@ -21,6 +21,7 @@ type shaping struct {
 	*shaper.Shaper[session.Staged]
 	// sooner wakes serveShaper.
 	sooner chan struct{}
+	crowd  shaper.Crowd
 }
 
 // shapes reports whether packets for p must take their turn. While no rate is given or learnt, it costs one load.
@@ -70,7 +71,7 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 	}
 	now, tcp := t.sessions.Uptime(), header.IPv4(bufs[0][ippacket.Headroom:]).Protocol() == policy.TCP
 	if before, due := p.Shaped.Sending(now, len(bufs), shaper.Size(bufs), tcp); due {
-		if way := t.cfg.Mux.Way(p.Remote()); !way.Local {
+		if way := t.cfg.Mux.Way(p.Remote()); !way.Local && t.mayProbe(p, now) {
 			probe := envelope.EchoRequest{Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
 			if trip := p.Repair.Trip(now); trip > 0 {
 				probe.RepairTrip, probe.Keeps = uint16(trip.Milliseconds()), p.Repair.Keeps()
@@ -78,6 +79,11 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 			t.cfg.Mux.Send(p.Remote().Key, packet.Echoes, probe.Encode())
 		}
 	}
+}
+
+// mayProbe lets a tunnel that steers by its probes send them all. The others share a budget.
+func (t *Tunnel) mayProbe(p *session.Peer, now time.Duration) bool {
+	return p.Shaped.Limited() || p.Repair.Wanted() || t.shaping.crowd.Admits(now, &p.Shaped.Meter)
 }
 
 // answerEcho runs on the Mux's reader, so that no queue of this device's adds to the delay.

@@ -188,7 +188,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
-	t.shaping = shaping{shaper.New[session.Staged](cfg.Uplink.Rate), make(chan struct{}, 1)}
+	t.shaping = shaping{Shaper: shaper.New[session.Staged](cfg.Uplink.Rate), sooner: make(chan struct{}, 1)}
 	t.repeating.requests = make(chan request, queuedRequests)
 	t.stamps = wg.NewStamps(saved.Stamps, func() { wait.Signal(t.moved) })
 	t.sessions = t.newSessions()

@@ -45,6 +45,9 @@ func (o *Offer) Covers(now time.Duration, ip []byte) bool {
 // Keeps reports whether to keep such packets.
 func (o *Offer) Keeps() bool { return o.sent.Load() < max(o.keptUpTo.Load(), keptAtFirst) }
 
+// Wanted reports whether the peer has lately asked for a repair.
+func (o *Offer) Wanted() bool { return o.sent.Load() < o.keptUpTo.Load() }
+
 // Requested notes that the peer has met a loss that it would repair.
 func (o *Offer) Requested() { o.keptUpTo.Store(o.sent.Load() + keptOnRequest) }
 

@@ -31,6 +31,8 @@ type Meter struct {
 	answered atomic.Uint64
 	// bulk counts the bytes since bulkSince. tcpAt is when the last of them that were TCP left.
 	bulk, bulkSince, tcpAt atomic.Int64
+	// A Crowd last counted it in the period countedIn, and let a probe leave at admittedAt.
+	countedIn, admittedAt atomic.Int64
 }
 
 // An Echo is a probe, and what the peer has added to it.
