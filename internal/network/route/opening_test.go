@@ -93,3 +93,23 @@ func TestTwoOpenDevicesNeedNoRelayToMeet(t *testing.T) {
 		}
 	})
 }
+
+func TestANewTunnelsHandshakeLeavesWithItsFirstProbeAndOnlyOnce(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, hard, public}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+		hub, laptop, server := w.devices[0], w.devices[1], w.devices[2]
+		w.link(laptop, hub)
+		w.link(server, hub)
+		w.wait(10 * time.Second)
+		laptop.deaf = func(_ route.Hop, pkt packet.Packet) bool {
+			return pkt.Channel == packet.Probes && pkt.From == server.key
+		}
+		laptop.send(server, packet.Handshakes, []byte("hello"))
+		if w.wait(5 * hop); server.inbox["hello"] != laptop.key {
+			t.Fatal("it waited for an answer to its probes")
+		}
+		laptop.sent, laptop.deaf = nil, nil
+		if w.wait(time.Second); laptop.routeTo(server).Kind != route.Direct || laptop.count(packet.Handshakes) > 0 {
+			t.Errorf("its route is %v, and it sent %d more", laptop.routeTo(server).Kind, laptop.count(packet.Handshakes))
+		}
+	})
+}

@@ -229,6 +229,9 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 // Explore probes a peer at its addresses, and by the next of its ways. Early in a flow's search it takes several ways at once.
 func (r *Searcher) Explore(p *peers.Peer) {
 	r.needs.Prober.PingAddresses(p, false)
+	if p.Path.None() && r.roundsMade(p) < freeRounds {
+		r.needs.Held.TryHandshake(p, r.ways.Candidates(p.Key, false))
+	}
 	urgent := r.Searching(p) && r.roundsMade(p) <= lastSweep && r.peers.Flows(p)
 	if !urgent || r.isGentle(p) || !r.needs.Explorer.sweep(p, r.search(p)) {
 		r.needs.Explorer.tryNextWay(p, true)

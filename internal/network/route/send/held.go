@@ -29,6 +29,8 @@ type held struct {
 	at     time.Duration
 	// left is the path by which it left, if any.
 	left peers.Path
+	// tried lists the unproven paths by which it has left too.
+	tried []peers.Path
 	// lease is the view whose lease a tunnel's packet depends on.
 	lease *view.View
 }
@@ -52,12 +54,26 @@ func (h *Held) Hold(p *peers.Peer, pkt packet.Packet, left peers.Path) {
 	*list = append(slices.Delete(*list, 0, max(0, len(*list)-maxHeld+1)), added) // in place, or the array would double
 }
 
+// TryHandshake sends a peer's newest packet on some unproven paths, once, if that is a handshake. It then needs no round trip after the probes'.
+func (h *Held) TryHandshake(p *peers.Peer, paths []peers.Path) {
+	list := *h.packets.Read(p.Slot)
+	if len(list) == 0 {
+		return
+	}
+	if last := &list[len(list)-1]; last.packet.Channel == packet.Handshakes && last.left.None() && last.tried == nil {
+		last.tried = paths
+		for _, r := range paths {
+			h.sender.On(p, r, last.packet)
+		}
+	}
+}
+
 // Release sends a peer's packets on its path. Those that left by that very path go again only with all.
 func (h *Held) Release(p *peers.Peer, all bool) {
 	for _, each := range h.take(p) {
 		switch {
 		case each.lease != nil && !h.leased(each.lease), !h.ev.Within(timing.Persist, each.at):
-		case all, each.left != p.Path:
+		case all, each.left != p.Path && !slices.Contains(each.tried, p.Path):
 			h.sender.On(p, p.Path, each.packet)
 		}
 	}
