@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival and /again. "+
+	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival, /again and /narrow. "+
 		"LOSS is a percentage each way: 1 for single packets, 1x5 for runs that average five, or 1x20ms for outages that long")
 	lineRounds = flag.Int("line.rounds", 3, "how often each program crosses each line")
 	lineTrace  = flag.Bool("line.trace", false, "print the sender's TCP state for each second")
@@ -33,6 +33,7 @@ const studySize = 24 << 20
 
 // TestLine is a benchmark, whose cases run side by side. Each times the first byte on a new tunnel, and then an upload of 24 MiB,
 // beside a call. With rival, a flow outside the mesh has a start of 15 s. With again, the study is timed on its second upload.
+// With narrow, the line drops full packets from 8 s on, and says nothing of that.
 //
 //	go test ./e2e/bench -run Line -v -parallel 12 -line '20/600/1 20/600/1x5' -line.limit 10m -tun.peer nebula=nebula:/usr/bin/nebula
 func TestLine(t *testing.T) {
@@ -58,11 +59,11 @@ type crossing struct {
 	rig.Line
 	name, options string
 	// lossy is set once the tunnel is up. carried counts the bytes that have gone up the line since.
-	lossy   atomic.Bool
-	carried atomic.Int64
+	lossy, narrow atomic.Bool
+	carried       atomic.Int64
 }
 
-var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again))*)$`)
+var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again|narrow))*)$`)
 
 func newCrossing(t *testing.T, name string, round int) *crossing {
 	part := linePattern.FindStringSubmatch(name)
@@ -82,7 +83,7 @@ func newCrossing(t *testing.T, name string, round int) *crossing {
 	c.LosesDown = func([]byte) bool { return c.lossy.Load() && down() }
 	c.LosesUp = func(ip []byte) bool {
 		c.carried.Add(int64(len(ip)))
-		return c.lossy.Load() && up()
+		return c.lossy.Load() && up() || c.narrow.Load() && len(ip) > 1300
 	}
 	return c
 }
@@ -148,12 +149,27 @@ func (c *crossing) measure(t *testing.T, peer string) {
 	before, _ := ends.usage()
 	outside.Store(0)
 	c.carried.Store(0)
-	bytes, seconds := upload(t, source, sink)
+	time.AfterFunc(8*time.Second, func() { c.narrow.Store(c.has("narrow")) })
+	watched := &watchedConn{Conn: sink, last: time.Now()}
+	bytes, seconds := upload(t, source, watched)
 	after, _ := ends.usage()
 	waits := call.waits(c.RTT)
-	fmt.Printf("%s %s\tfirst byte %.1f s\t%.1f MiB in %.1f s\t%.2f Mbit/s\toutside %.2f Mbit/s\tcall +%.0f, p95 +%.0f ms\t%.3f bytes a byte\t%.2f CPU s\n",
+	fmt.Printf("%s %s\tfirst byte %.1f s\t%.1f MiB in %.1f s\t%.2f Mbit/s\toutside %.2f Mbit/s\tcall +%.0f, p95 +%.0f ms\t%.3f bytes a byte\t%.2f CPU s\tsilent %.1f s\n",
 		c.name, f.name, firstByte.Seconds(), bytes/(1<<20), seconds, 8e-6*bytes/seconds, 8e-6*float64(outside.Load())/seconds,
-		middle(waits), quantile(waits, 0.95), float64(c.carried.Load()-outside.Load())/bytes, after-before)
+		middle(waits), quantile(waits, 0.95), float64(c.carried.Load()-outside.Load())/bytes, after-before, watched.longest.Seconds())
+}
+
+// A watchedConn notes its longest wait for data.
+type watchedConn struct {
+	net.Conn
+	last    time.Time
+	longest time.Duration
+}
+
+func (c *watchedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.last, c.longest = time.Now(), max(c.longest, time.Since(c.last))
+	return n, err
 }
 
 // connect returns the two ends of a connection, once a byte has gone each way.

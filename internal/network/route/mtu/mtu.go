@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/network/route/liveness"
 	"qmesh/internal/network/route/peers"
 	"qmesh/internal/network/route/probe"
+	"qmesh/internal/network/route/send"
 	"qmesh/internal/network/timing"
 )
 
@@ -36,6 +37,8 @@ type Meter struct {
 	prober   *probe.Prober
 	// budgeted reports whether packets to a peer count against a congested hub's budget.
 	budgeted func(*peers.Peer) bool
+	// last holds each tunnel's last large packet, and after a miss the last few. If the path has narrowed, TCP is by then seconds from its next try.
+	last *send.Held
 
 	paths *column.Column[rounds]
 	idle  *rate.Limiter
@@ -52,14 +55,16 @@ type rounds struct {
 	unchecked bool
 	// wanted is set if enough large packets have gone for another round.
 	wanted bool
+	// hurried is set while a tunnel depends on the outcome. Rounds that follow a miss then overlap, and count as one.
+	hurried bool
 	// began is when the last round did. deadline is zero once it has ended.
 	began, deadline time.Duration
 }
 
 // New returns a Meter that has measured nothing.
-func New(ev *event.Context, table *peers.Table, timeouts *liveness.Timeouts, prober *probe.Prober, budgeted func(*peers.Peer) bool) *Meter {
+func New(ev *event.Context, table *peers.Table, timeouts *liveness.Timeouts, prober *probe.Prober, last *send.Held, budgeted func(*peers.Peer) bool) *Meter {
 	return &Meter{
-		ev: ev, peers: table, timeouts: timeouts, prober: prober, budgeted: budgeted,
+		ev: ev, peers: table, timeouts: timeouts, prober: prober, last: last, budgeted: budgeted,
 		paths: peers.NewPathColumn(table, rounds{}), idle: rate.NewLimiter(idlePerSecond, 2*idlePerSecond),
 	}
 }
@@ -74,6 +79,12 @@ func (m *Meter) Sending(p *peers.Peer, pkt *packet.Packet) {
 	large := size > packet.FloorSize
 	if large && p.Limit != packet.MaxSize && p.Path.UDP() {
 		m.countLarge(p, size, pkt.Type == packet.Tunnel)
+		if own := pkt.Type == packet.Tunnel && len(pkt.Relays) == 0; own && size <= p.Limit {
+			if m.paths.Read(p.Slot).misses == 0 {
+				m.last.Drop(p)
+			}
+			m.last.Hold(p, *pkt, p.Path)
+		}
 	}
 	if isOrder := large && pkt.Channel == packet.Urgent; !isOrder && m.paths.Read(p.Slot).wanted {
 		m.paths.Edit(p.Slot).wanted = false
@@ -83,6 +94,7 @@ func (m *Meter) Sending(p *peers.Peer, pkt *packet.Packet) {
 
 func (m *Meter) countLarge(p *peers.Peer, size int, ofTunnel bool) {
 	u := m.paths.Edit(p.Slot)
+	u.hurried = u.hurried || ofTunnel && size <= p.Limit && u.deadline == 0
 	u.large, u.largest = u.large+1, max(u.largest, min(size, jumbo))
 	if risky := ofTunnel || size > packet.SafeSize; risky && !u.unchecked && size <= p.Limit { // no more may follow if this one is lost
 		u.unchecked = true
@@ -138,7 +150,9 @@ func (m *Meter) Probed(p *peers.Peer, size int) {
 }
 
 func (m *Meter) measure(p *peers.Peer, u *rounds) {
-	u.began, u.deadline, u.best = m.ev.Now, m.ev.Now+m.timeouts.Of(p), 0
+	if u.deadline = m.ev.Now + m.wait(p, u); u.misses == 0 || !u.hurried {
+		u.began, u.best = m.ev.Now, 0
+	}
 	m.peers.SetBusy(p, u.deadline)
 	m.prober.PingPadded(p, u.asked)
 	if narrow := u.misses > 0 || p.Limit < packet.SafeSize; narrow && u.asked > packet.SafeSize {
@@ -152,6 +166,18 @@ func (m *Meter) measure(p *peers.Peer, u *rounds) {
 	}
 }
 
+// wait is the time that a round is given.
+func (m *Meter) wait(p *peers.Peer, u *rounds) time.Duration {
+	switch timeout := m.timeouts.Of(p); {
+	case !u.hurried, u.misses == maxMisses-1:
+		return timeout
+	case u.misses == 0:
+		return m.timeouts.Patience(p)
+	default:
+		return max(timeout/6, timing.Turn) // which keeps two rounds out of one burst of loss
+	}
+}
+
 // Crossed notes that a probe of some size, sent at a time, was answered.
 func (m *Meter) Crossed(p *peers.Peer, size int, at time.Duration) {
 	if u := m.paths.Find(p.Slot); u != nil && at >= u.began && size <= max(u.asked, p.Limit) {
@@ -162,14 +188,22 @@ func (m *Meter) Crossed(p *peers.Peer, size int, at time.Duration) {
 func (m *Meter) conclude(p *peers.Peer, u *rounds) {
 	u.deadline, u.misses = 0, u.misses+1
 	// If small probes are lost too, the path is dead or full, and size is not the cause.
-	switch allLost := u.misses > 1 && p.Confirmed < u.began; {
+	answersDue := u.misses == maxMisses || u.misses > 1 && !u.hurried
+	switch allLost := answersDue && p.Confirmed < u.began; {
 	case u.best >= min(u.asked, p.Limit), allLost, !p.Path.UDP(), m.budgeted(p):
-		u.misses = 0
 	case u.misses < maxMisses:
 		m.measure(p, u)
+		return
 	default:
-		p.Limit, u.misses = max(u.best, packet.FloorSize), 0
+		p.Limit = max(u.best, packet.FloorSize)
 		m.peers.Touch(p)
 		m.ev.Logger.Info("large packets are being dropped, so they will be split", "peer", p.Key.Short(), "max_packet", p.Limit)
+		if !m.ev.View.IsBarred(p.Key) {
+			m.last.Release(p, true)
+		}
+	}
+	if u.misses = 0; !u.unchecked {
+		u.hurried = false
+		m.last.Drop(p)
 	}
 }
