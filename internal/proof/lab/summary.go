@@ -15,6 +15,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/device"
 	"qmesh/internal/proof/lab/record"
 )
 
@@ -81,15 +82,19 @@ func loadTable(events []record.Event) string {
 	return table.String()
 }
 
-// logDigest counts the messages of each role, and has the ends of the logs of the slowest devices and of the hubs.
+// logDigest counts the messages of each role, and has the ends of the logs of the slowest devices and of the hubs, and the stacks of stuck readers.
 func logDigest(o Options, here []record.Device, slowest []string) string {
 	message := regexp.MustCompile(`level=\S+ msg=("[^"]{0,100}|\S+)`)
 	counts, ends := map[string]int{}, map[string][]byte{}
-	var hubs []string
+	var hubs, stuck []string
 	for _, d := range here {
 		text, _ := os.ReadFile(filepath.Join(o.Dir, "devices", d.Name+".log")) // one that never ran has none
 		for _, found := range message.FindAll(text, -1) {
 			counts[fmt.Sprintf("%s %s", d.Role, found)]++
+		}
+		if _, rest, found := bytes.Cut(text, []byte(device.StuckFrom)); found {
+			stacks, _, _ := bytes.Cut(rest, []byte(device.StuckTo))
+			stuck = append(stuck, fmt.Sprintf("\n== stuck: %s\n%s", d.Name, stacks))
 		}
 		if ends[d.Name] = text[max(0, len(text)-maxLogEnd):]; d.Role == record.Hub {
 			hubs = append(hubs, d.Name)
@@ -99,6 +104,7 @@ func logDigest(o Options, here []record.Device, slowest []string) string {
 	for _, line := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(&digest, "count\t%d\t%s\n", counts[line], line)
 	}
+	digest.WriteString(strings.Join(stuck[:min(len(stuck), maxSlowLogs)], ""))
 	slowest = lists.Filter(slowest, func(name string) bool { return ends[name] != nil })
 	for _, name := range slices.Concat(slowest[:min(len(slowest), maxSlowLogs)], hubs[:min(len(hubs), 3)]) {
 		fmt.Fprintf(&digest, "\n== %s\n%s", name, ends[name])

@@ -2,11 +2,17 @@ package device
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/netip"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/proof/lab/check"
@@ -16,7 +22,7 @@ import (
 // A stopwatch times each order inside a real daemon, whose caches are as cold as in service.
 // It stands between the socket and the daemon, and keeps no laps until it is started.
 type stopwatch struct {
-	running atomic.Bool
+	running, dumped atomic.Bool
 	// closed is when the gate closed to the datagram in hand, if it has.
 	closed atomic.Pointer[time.Time]
 
@@ -31,11 +37,31 @@ type datagram struct {
 	wire, late time.Duration
 }
 
+// stuckAfter is how long the reader of removals may hold a datagram before the log gets its stack.
+const stuckAfter = 3 * time.Second
+
+// StuckFrom and StuckTo enclose those stacks in a log.
+const StuckFrom, StuckTo = "<stuck>\n", "</stuck>\n"
+
+// dumpReader also gives the stacks of the first few goroutines that are in the replica, or wait for it.
+func dumpReader() {
+	all := make([]byte, 1<<20+4096*runtime.NumGoroutine())
+	stacks := strings.Split(string(all[:runtime.Stack(all, true)]), "\n\n")
+	in := func(function string) []string {
+		found := lists.Filter(stacks, func(stack string) bool { return strings.Contains(stack, function) })
+		return found[:min(len(found), 3)]
+	}
+	fmt.Fprintln(os.Stderr, StuckFrom+strings.Join(slices.Concat(in(".ReceiveTimed("), in("(*Daemon).step")), "\n\n")+"\n"+StuckTo)
+}
+
 // arrival says how the order came that a device has just obeyed.
 func (w *stopwatch) arrival(self, from wire.Key, closed record.Time) *record.Arrival {
 	w.mu.Lock()
 	d := w.inHand
 	w.mu.Unlock()
+	if !d.read.IsZero() && time.Since(d.read) > stuckAfter && !w.dumped.Swap(true) {
+		go dumpReader()
+	}
 	sender := hex.EncodeToString(from[:8])
 	switch {
 	case from == wire.Key{}:

@@ -55,8 +55,8 @@ func Scheduled(pid int) (running, runnable time.Duration) {
 	return running, runnable
 }
 
-// Written returns the bytes that a process has sent to disks.
-func Written(pid int) uint64 { return size(pid, "io", "write_bytes") >> 10 }
+// Written returns the bytes that a process has written to files and pipes. The kernel's count for disks goes by whole folios, and is many times too high.
+func Written(pid int) uint64 { return size(pid, "io", "wchar") >> 10 }
 
 // StartAsService gives a process some cores, and the TimerSlackNSec of packaging/deb/qmesh.service. It inherits both from this thread.
 func StartAsService(cmd *exec.Cmd, cores []int) error {

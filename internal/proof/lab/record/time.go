@@ -66,7 +66,7 @@ type Usage struct {
 	Device string `json:"device,omitzero"`
 	// Spent has that time as its Age.
 	Spent
-	// Sent counts IP bytes, and Written those sent to disks. Resident is the memory that no file backs.
+	// Sent counts IP bytes, and Written those written to files. Resident is the memory that no file backs.
 	Sent     uint64 `json:"sent,omitzero"`
 	Written  uint64 `json:"written,omitzero"`
 	Resident uint64 `json:"resident,omitzero"`
