@@ -30,6 +30,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [sparing-votes](sparing-votes.md) | Why did approved changes wait, and what may an agent do by itself? |
 | [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
 | [who-had-access](who-had-access.md) | What can the log prove about who could reach a server last March, and how quickly? |
+| [enrolment-codes](enrolment-codes.md) | How do 10,000 requests reach the admins through hubs that nobody trusts, and that any stranger can call? |
 | [visits](visits.md) | How does a bounded journal keep what a thief reached, when the thief can fill it? |
 | [policy-file](policy-file.md) | How is every rule one tested file, and what keeps a stale file from undoing an urgent change? |
 | [last-seen](last-seen.md) | When may a device be called forgotten, and who knows? |

@@ -47,7 +47,7 @@ func TestALaptopFromInstallingToUninstalling(t *testing.T) {
 	}
 	for i, step := range []func(){
 		s.refuseABadInvitation, s.install, s.transfer, s.reportAsAUser, s.obeyARemoval,
-		s.restartOutOfTouch, s.upgradeOutOfTouch, s.rebootOutOfTouch, s.uninstall, s.joinLater,
+		s.restartOutOfTouch, s.upgradeOutOfTouch, s.rebootOutOfTouch, s.uninstall, s.joinLater, s.joinWithACode,
 	} {
 		began := time.Now()
 		step()
@@ -202,4 +202,18 @@ func (s *story) joinLater() {
 	s.logged("has not joined a mesh")
 	s.run(program, "service", "setup", "--invitation", inWindows(s.Write("invitation.txt", s.mesh.Gateway.Qmesh("invite"))), "--name", "ward-4")
 	s.await("a new device", func(now api.Status) bool { return now.Name == "ward-4" && now.Key != s.admitted.Key })
+}
+
+// No file comes back from the laptop.
+func (s *story) joinWithACode() {
+	s.run("msiexec", "/qn", "/x", inWindows(s.first))
+	s.Run("rm", "-r", stateDir)
+	inventory := s.mesh.Gateway.Write("inventory.csv", "name,network\nward-5,clinic\n")
+	invitation := s.mesh.Gateway.Qmesh("invite", "--csv", inventory)
+	code := s.mesh.Gateway.Shell("tail -1 " + inventory + " | cut -d, -f3")
+	s.fails("a code has 24 letters", s.installer(s.first, "INVITATION="+invitation+" CODE="+code[:20])...)
+	s.run(s.installer(s.first, "INVITATION="+invitation+" CODE="+code)...)
+	s.await("the request to be held", func(now api.Status) bool { return now.Request != nil && now.Request.Held == 1 })
+	s.mesh.Change("add", "--csv", inventory, "--waiting")
+	s.await("a lease under the row's name", func(now api.Status) bool { return now.Name == "ward-5" && rig.LeaseValid(now) })
 }

@@ -18,10 +18,12 @@ fi
 cd "$stage"
 wixl --arch x64 -D "Version=$3" -D Wintun=$wintun -o "$msi" "$source"
 
-# wixl cannot say these: the program goes on the PATH, and the properties pass through a prompt for elevation.
+# wixl cannot say these: the program goes on the PATH, the properties pass through a prompt for elevation, and the code is not logged.
+setup=$(msiinfo export "$msi" CustomAction | awk '$1 == "Setup" { print $2 }') hidden=8192
 msibuild "$msi" \
 	-q 'CREATE TABLE `Environment` (`Environment` CHAR(72) NOT NULL, `Name` CHAR(255) NOT NULL LOCALIZABLE, `Value` CHAR(255) LOCALIZABLE, `Component_` CHAR(72) NOT NULL PRIMARY KEY `Environment`)' \
 	-q "INSERT INTO Environment (Environment, Name, Value, Component_) VALUES ('Path', '=-*PATH', '[~];[ProgramFolder]', 'Program')" \
 	-q "INSERT INTO InstallExecuteSequence (Action, Sequence) VALUES ('RemoveEnvironmentStrings', 3300)" \
 	-q "INSERT INTO InstallExecuteSequence (Action, Sequence) VALUES ('WriteEnvironmentStrings', 5200)" \
-	-q "UPDATE Property SET Value = 'REPLACED;INVITATION;NAME;FLAGS' WHERE Property = 'SecureCustomProperties'"
+	-q "UPDATE CustomAction SET Type = $((setup | hidden)) WHERE Action = 'Setup'" \
+	-q "UPDATE Property SET Value = 'REPLACED;INVITATION;NAME;CODE;FLAGS' WHERE Property = 'SecureCustomProperties'"

@@ -37,6 +37,7 @@ type Service interface {
 	Attending
 	Incidents
 	Delegating
+	Enrolling
 
 	Status(ctx context.Context) (Status, error)
 	// Devices lists the current members by name.

@@ -43,7 +43,7 @@ type line struct {
 // Handler serves s to a Client.
 func Handler(s Service) http.Handler {
 	readers := func(ctx context.Context, q readersQuery) ([]wire.Key, error) { return s.Readers(ctx, q.Format, q.Keys) }
-	return route(s, incidentHandlers(s), delegatingHandlers(s), attendingHandlers(s), map[string]http.HandlerFunc{
+	return route(s, incidentHandlers(s), delegatingHandlers(s), attendingHandlers(s), enrollingHandlers(s), map[string]http.HandlerFunc{
 		"status":    ask(s.Status),
 		"devices":   ask(s.Devices),
 		"seen":      ask(s.Seen),

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/device/enrol"
 )
 
 // The values of Status.Lease.
@@ -31,6 +32,8 @@ type Status struct {
 	Voucher  bool       `json:"voucher"`
 	Address  netip.Addr `json:"address"`
 	Networks []string   `json:"networks"`
+	// Request is set while the daemon of a device that has joined with a code waits to be added.
+	Request *enrol.Standing `json:"request,omitempty"`
 
 	// Position and Head are the accepted entry.
 	Position uint64    `json:"position"`

@@ -24,6 +24,7 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/canvass"
+	"qmesh/internal/device/enrol"
 	"qmesh/internal/device/tunnel"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/links"
@@ -55,6 +56,7 @@ type Daemon struct {
 	tunnel     *tunnel.Tunnel
 	fleet      *fleetWatch
 	canvass    *canvass.Node
+	enrolment  *enrol.Node
 	lookout    *lookout
 	statements *statementFiles
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
@@ -45,6 +46,7 @@ func (d *Daemon) goOnline() error {
 	go d.watchPulse(pulseEvery, stallAfter)
 	d.serveDirect()
 	d.serveNotices()
+	d.serveEnrolment()
 	if err := d.mesh.Start(); err != nil {
 		return err
 	}
@@ -90,15 +92,11 @@ func (d *Daemon) openNetwork() error {
 	}
 	d.closers = append(d.closers, tun)
 
-	var contacts []wire.Key
-	for _, c := range d.id.Invitation.Vouchers {
-		contacts = append(contacts, c.Key)
-	}
 	d.fleet = d.newFleetWatch()
 	d.serveGossip(mux)
 	mesh, err := links.New(links.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
-		Contacts: contacts, Handler: neighbours{d}, Logger: d.cfg.Logger,
+		Contacts: contactKeys(d.id.Invitation), Handler: neighbours{d}, Logger: d.cfg.Logger,
 	})
 	if err != nil {
 		return err
@@ -109,6 +107,14 @@ func (d *Daemon) openNetwork() error {
 	defer d.mu.Unlock()
 	d.mux, d.tunnel, d.mesh, d.timer = mux, tun, mesh, time.AfterFunc(glance, d.tick)
 	return nil
+}
+
+func contactKeys(in store.Invitation) []wire.Key {
+	return lists.Map(in.Vouchers, func(c store.Contact) wire.Key { return c.Key })
+}
+
+func contactHints(in store.Invitation) []directory.Hint {
+	return lists.Map(in.Vouchers, func(c store.Contact) directory.Hint { return directory.Hint{Key: c.Key, Addrs: c.Addrs} })
 }
 
 func (d *Daemon) endpoints() []string {
@@ -127,16 +133,12 @@ func (d *Daemon) openPort() (*transport.Mux, error) {
 	var latest atomic.Pointer[[]byte]
 	saver := store.NewSaver(func() error { return store.WriteFile(name, *latest.Load()) })
 	d.keepSaving(saver, "cannot remember addresses")
-	var hints []directory.Hint
-	for _, c := range d.id.Invitation.Vouchers {
-		hints = append(hints, directory.Hint{Key: c.Key, Addrs: c.Addrs})
-	}
 	listen := d.cfg.Listen
 	if listen == (netip.AddrPort{}) {
 		listen = defaultListen(d.endpoints())
 	}
 	return transport.Open(transport.Config{
-		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: hints,
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: contactHints(d.id.Invitation),
 		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Logger: d.cfg.Logger, Side: &d.side, SharesTCP: d.cfg.SharesTCP,
 		Small: d.cfg.Tunnel.Userspace, NoDSCP: d.cfg.NoDSCP, Saved: saved, Uplink: directory.Kbits(d.cfg.Tunnel.Uplink.Rate / 1000),
 		Save: func(data []byte) {

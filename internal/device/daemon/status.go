@@ -56,6 +56,7 @@ func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 	if d.mesh != nil {
 		d.describeNetwork(&s, v)
 		d.describeFleet(&s, v)
+		d.describeEnrolment(&s)
 	}
 	return s, nil
 }

@@ -72,6 +72,8 @@ const (
 	Echoes
 	// Notices carries the parts of a long order to a gateway that it removes.
 	Notices
+	// Enrolment carries new devices' requests to the hubs, and from there to the admins.
+	Enrolment
 
 	// Channels is one more than the last.
 	Channels

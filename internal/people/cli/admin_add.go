@@ -24,10 +24,10 @@ const shownProblems = 20
 func (a *app) addCommand() *cobra.Command {
 	var defaults inventory.Row
 	var csv, keyDir string
-	var voucher bool
+	var voucher, waiting bool
 	var cmd *cobra.Command
 	cmd = a.signing(&cobra.Command{
-		Use:   "add {REQUEST... | --csv FILE} {--network NET | --replace DEVICE}",
+		Use:   "add {REQUEST... | --csv FILE [--waiting]} {--network NET | --replace DEVICE}",
 		Short: "Propose adding devices",
 		Long: `Propose and sign the addition of devices, as one change, and print its id. A
 REQUEST is the line that "qmesh join" printed, or a file of such lines. Networks
@@ -40,21 +40,35 @@ Rows that are enrolled already are skipped, so a file can be run again.
 A row with a name, no request and a gateway under "via" is a stock WireGuard phone,
 whose key is written to --phone-keys for "qmesh phone show".
 
+With --waiting, the rows have codes from "qmesh invite --csv" in place of requests.
+The devices that have asked are proposed, and the rest are named. Each further admin
+runs the same command, which approves the proposal only if the file bears it out.
+
 With --replace, one new device takes the place of an old one, as a voucher too
 unless you pass --voucher=false. The other flags add to what it takes over.`,
 		Example: `  qmesh add qmesh-request1:hVgg... --network clinic-a --key admin1.key
   qmesh add new-laptop.request --replace clinic-a-laptop --key admin1.key
-  qmesh add --csv inventory.csv --key admin1.key`,
+  qmesh add --csv inventory.csv --key admin1.key
+  qmesh add --csv inventory.csv --waiting --key admin1.key`,
 		Args: func(_ *cobra.Command, args []string) error {
 			switch {
 			case (csv == "") == (len(args) == 0):
 				return errors.New("give either requests or --csv")
+			case waiting && (csv == "" || defaults.Name != ""):
+				return errors.New("--waiting needs --csv, and takes the names from it")
 			case csv == "" && defaults.Replace == "" && len(defaults.Networks) == 0:
 				return errors.New("--network is missing")
 			}
 			return nil
 		},
 	}, func(ctx context.Context, s *sitting, args []string) error {
+		if cmd.Flags().Changed("voucher") {
+			defaults.Voucher = &voucher
+		}
+		o := rollout{sitting: s, defaults: defaults, csv: csv, keyDir: keyDir}
+		if waiting {
+			return o.runWaiting(ctx)
+		}
 		table, err := a.readInventory(csv, args)
 		if err != nil {
 			return err
@@ -62,10 +76,6 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 		if defaults.Replace != "" && len(table.Rows) != 1 {
 			return usagef("--replace takes one new device")
 		}
-		if cmd.Flags().Changed("voucher") {
-			defaults.Voucher = &voucher
-		}
-		o := rollout{sitting: s, defaults: defaults, csv: csv, keyDir: keyDir}
 		if err = o.run(ctx, table); err == nil && slices.ContainsFunc(o.change.Add, func(m roster.Member) bool { return m.Phone() }) {
 			a.notef("Once it is accepted, run 'qmesh phone show %s --png-dir DIR' for the phones' codes.", filepath.Join(keyDir, "*.phone"))
 		}
@@ -78,6 +88,7 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 	cmd.Flags().StringVar(&defaults.Name, "name", "", "a `NAME` in place of the one in the request")
 	cmd.Flags().BoolVar(&voucher, "voucher", false, "also make them vouchers")
 	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
+	cmd.Flags().BoolVar(&waiting, "waiting", false, "take the requests from the hubs, by the inventory's codes")
 	cmd.Flags().StringVar(&defaults.Expires, "expires", "", expiresHelp)
 	cmd.Flags().StringVar(&keyDir, "phone-keys", "phones", phoneKeysHelp)
 	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
@@ -92,13 +103,13 @@ func (a *app) readInventory(csv string, args []string) (table inventory.Table, e
 		if err != nil {
 			return table, err
 		}
-		if table, err = inventory.Parse(text); err != nil {
-			return table, withNext(fmt.Errorf("%s: %w", csv, err), "see 'qmesh add --help'")
+		if table, err = a.parseInventory(csv, text, inventory.Parse); err == nil && len(table.Problems) == 0 {
+			return table, nil
 		}
-		if len(table.Ignored) > 0 {
-			a.notef("Ignoring these columns: %s.", strings.Join(table.Ignored, ", "))
+		if coded, _ := inventory.ParseForCodes(text); slices.ContainsFunc(coded.Rows, func(r inventory.Row) bool { return r.ByCode() && r.Code != "" }) {
+			a.notef("If the column \"code\" is from 'qmesh invite', add --waiting.")
 		}
-		return table, nil
+		return table, err
 	}
 	for _, arg := range args {
 		tokens := pastedRequests(arg)
@@ -113,6 +124,17 @@ func (a *app) readInventory(csv string, args []string) (table inventory.Table, e
 		for _, token := range tokens {
 			table.Rows = append(table.Rows, inventory.Row{Line: len(table.Rows) + 1, Request: token})
 		}
+	}
+	return table, nil
+}
+
+func (a *app) parseInventory(csv, text string, parse func(string) (inventory.Table, error)) (inventory.Table, error) {
+	table, err := parse(text)
+	if err != nil {
+		return table, withNext(fmt.Errorf("%s: %w", csv, err), "see 'qmesh add --help'")
+	}
+	if len(table.Ignored) > 0 {
+		a.notef("Ignoring these columns: %s.", strings.Join(table.Ignored, ", "))
 	}
 	return table, nil
 }

@@ -129,6 +129,12 @@ rest. The id of a report signs the removal that it asks for. --all covers no rep
 		if err != nil {
 			return err
 		}
+		if others := slices.DeleteFunc(slices.Clone(items), addsByCode); len(others) < len(items) && slices.ContainsFunc(others, removes) {
+			if err := cmp.Or(s.approve(ctx, decision{approve: others}, false, 0), s.refresh(ctx)); err != nil { // a removal must not wait for the hubs
+				return err
+			}
+			items = lists.Filter(items, addsByCode)
+		}
 		return s.approve(ctx, decision{approve: items}, false, 0)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
@@ -182,12 +188,13 @@ func (s *sitting) approveAll(ctx context.Context) error {
 // approveRemovalsFirst signs the orders of the removals that "approve --all" covers, if other changes wait too, and returns their ids.
 // It passes over in silence what it cannot sign, which is judged again with the rest.
 func (s *sitting) approveRemovalsFirst(ctx context.Context) (begun []wire.Hash, err error) {
-	urgent := func(item signer.Item) bool { return item.Urgent(s.ledger) }
-	if lists.Every(s.view.Beside(), urgent) {
+	if lists.Every(s.view.Beside(), func(item signer.Item) bool { return item.Urgent(s.ledger) && !addsByCode(item) }) {
 		return nil, nil
 	}
 	items, _ := s.view.RoutineRemovals()
-	items = lists.Filter(items, func(item signer.Item) bool { return !item.Approved && s.checkVouchers(ctx, item, false) == nil })
+	items = lists.Filter(items, func(item signer.Item) bool {
+		return !item.Approved && !addsByCode(item) && s.checkVouchers(ctx, item, false) == nil
+	})
 	if len(items) == 0 {
 		return nil, nil
 	}
@@ -204,7 +211,11 @@ func (s *sitting) approveRemovalsFirst(ctx context.Context) (begun []wire.Hash, 
 
 func (s *sitting) approvable(ctx context.Context, candidates []signer.Item, all bool) (items []signer.Item, leftOut int, err error) {
 	for _, item := range candidates {
-		switch err := s.checkVouchers(ctx, item, false); {
+		err := s.checkVouchers(ctx, item, false)
+		if err == nil {
+			err = s.checkRivals(ctx, item)
+		}
+		switch {
 		case err == nil:
 			items = append(items, item)
 		case all && ctx.Err() == nil:

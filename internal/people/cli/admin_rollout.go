@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/enrol"
 	"qmesh/internal/people/inventory"
 )
 
@@ -25,6 +26,8 @@ type rollout struct {
 	defaults inventory.Row
 	// csv is empty if the rows come from arguments.
 	csv, keyDir string
+	// slips holds the request of each row that has a code, by its line.
+	slips map[int]enrol.Slip
 
 	change roster.Change
 	fresh  phoneKeys
@@ -71,7 +74,7 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 	for part := range slices.Chunk(indices(daemons), 64) { // each row costs a signature check
 		wg.Go(func() {
 			for _, i := range part {
-				members[i], errs[i] = rowMember(o.ledger.Scope(), rows[i], o.defaults)
+				members[i], errs[i] = o.rowMember(rows[i])
 			}
 		})
 	}
@@ -99,6 +102,13 @@ func (o *rollout) read(ctx context.Context, table inventory.Table) error {
 		problems = append(problems, clashes(o.view.Saved(), o.change, o.lines, shownProblems+1)...)
 	}
 	return o.refuseRows(problems, len(table.Rows), o.csv)
+}
+
+func (o *rollout) rowMember(row inventory.Row) (roster.Member, error) {
+	if row.ByCode() {
+		return fillMember(o.slips[row.Line].Member(), row, o.defaults)
+	}
+	return rowMember(o.ledger.Scope(), row, o.defaults)
 }
 
 // skips reports whether an earlier run has enrolled a row. It warns if the device is no longer as the row says.

@@ -19,7 +19,6 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
-	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/host/guard"
 	"qmesh/internal/device/service"
 	"qmesh/internal/network/directory"
@@ -88,27 +87,28 @@ func (a *app) unattended(run func(args []string) error) runFunc {
 }
 
 func (a *app) serviceSetupCommand() *cobra.Command {
-	var invitation, name string
+	var invitation, name, code string
 	cmd := &cobra.Command{
-		Use:   "setup [--invitation INVITATION] [--name DEVICE] [-- FLAGS...]",
+		Use:   "setup [--invitation INVITATION] [--name DEVICE] [--code CODE] [-- FLAGS...]",
 		Short: "Join with the service, or set its flags",
 		Long: `The installer runs this. With an invitation it makes this device's keys, unless it
 has some, and leaves the request for the admins in ` + requestFile + ` in the service's
-directory. FLAGS replace the service's flags for "qmesh up", from its next start.`,
+directory. With a code the service leaves the request at the hubs.
+FLAGS replace the service's flags for "qmesh up", from its next start.`,
 		Example: `  qmesh service setup --invitation invitation.txt
   qmesh service setup -- --metrics 127.0.0.1:9747`,
 		RunE: a.unattended(func(flags []string) error {
 			if _, err := a.serviceFlags(flags); err != nil {
 				return usageError{err}
 			}
-			if name != "" && invitation == "" {
-				return usagef("a name needs an invitation")
+			if name+code != "" && invitation == "" {
+				return usagef("a name or a code needs an invitation")
 			}
 			if err := errors.Join(service.RegisterLog(), service.RestartOnFailure(), a.claimServiceDir()); err != nil {
 				return err
 			}
 			if invitation != "" {
-				if err := a.joinService(invitation, name); err != nil {
+				if err := a.joinService(invitation, name, code); err != nil {
 					return err
 				}
 			}
@@ -120,6 +120,7 @@ directory. FLAGS replace the service's flags for "qmesh up", from its next start
 	}
 	cmd.Flags().StringVar(&invitation, "invitation", "", "join by `INVITATION`: the line from 'qmesh invite', or a file that holds it")
 	cmd.Flags().StringVar(&name, "name", "", "name this device `DEVICE` (default: the computer's name)")
+	cmd.Flags().StringVar(&code, "code", "", codeHelp)
 	return cmd
 }
 
@@ -165,18 +166,15 @@ func (a *app) claimServiceDir() error {
 	return err
 }
 
-func (a *app) joinService(invitation, name string) error {
+func (a *app) joinService(invitation, name, code string) error {
 	line, err := a.readInvitation([]string{invitation})
 	if err != nil {
 		return err
 	}
-	id, _ := store.LoadIdentity(a.state) // joining reports what is wrong with it, or with an empty name
-	computer, _ := os.Hostname()
-	name = strings.ReplaceAll(strings.ToLower(cmp.Or(name, id.Name, computer)), "_", "-")
-	if id.Name != "" && name != id.Name {
+	if id, err := store.LoadIdentity(a.state); err == nil && name != "" && deviceName(name) != id.Name {
 		return fmt.Errorf("this computer has already joined as %s; leave the name out", id.Name)
 	}
-	r, err := daemon.Join(a.state, line, name, nil)
+	r, err := a.join(line, name, code, nil)
 	if err != nil {
 		return err
 	}
@@ -184,7 +182,11 @@ func (a *app) joinService(invitation, name string) error {
 	if err := store.WriteFile(file, []byte(r.String()+"\r\n")); err != nil {
 		return err
 	}
-	a.notef("%s has key %s, for log %s. Send %s to an admin.", r.Name, r.Key.Short(), r.Log.Short(), file)
+	next := "The service leaves its request at the hubs."
+	if code == "" {
+		next = "Send " + file + " to an admin."
+	}
+	a.notef("%s has key %s, for log %s. %s", r.Name, r.Key.Short(), r.Log.Short(), next)
 	return nil
 }
 

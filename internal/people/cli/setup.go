@@ -1,19 +1,23 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
+	"qmesh/internal/device/enrol"
 	"qmesh/internal/people/adminkey"
 )
 
@@ -98,15 +102,23 @@ func occupied(err error) error {
 }
 
 func (a *app) inviteCommand() *cobra.Command {
-	return a.withJSON(&cobra.Command{
-		Use:   "invite",
-		Short: "Print an invitation for new devices",
+	var csv string
+	cmd := a.withJSON(&cobra.Command{
+		Use:   "invite [--csv FILE]",
+		Short: "Print an invitation for new devices, and give each a one-time code",
 		Long: `Prints one line that tells a new device which log to trust and where to find
 it. It is reusable and grants nothing, but send it by a path that you trust: a
-device believes the invitation that it is given.`,
-		Example: "  qmesh invite > invitation.txt",
+device believes the invitation that it is given.
+
+With --csv it also writes a secret code into each row of an inventory, for
+"qmesh join --code". The hubs take requests under those codes for 30 days. Running
+it again keeps and renews the codes in the file, and fills in the empty cells.`,
+		Example: "  qmesh invite > invitation.txt\n  qmesh invite --csv inventory.csv > invitation.txt",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			if csv != "" {
+				return a.inviteByCodes(ctx, svc, csv)
+			}
 			line, err := svc.Invite(ctx)
 			if err != nil {
 				return err
@@ -117,45 +129,71 @@ device believes the invitation that it is given.`,
 			return report(a, invitation, func() { a.printf("%s", line) })
 		}),
 	})
+	cmd.Flags().StringVar(&csv, "csv", "", "write codes into an inventory `FILE`")
+	return cmd
 }
 
 func (a *app) joinCommand() *cobra.Command {
 	var (
-		name      string
-		endpoints []string
+		name, code string
+		endpoints  []string
 	)
 	cmd := &cobra.Command{
-		Use:   "join INVITATION --name DEVICE",
-		Short: "Make this device's keys, and print a request for the admins",
+		Use:   "join INVITATION [--name DEVICE] [--code CODE]",
+		Short: "Make this device's keys, and a request for the admins",
 		Long: `Makes this device's keys and prints a one-line request, which holds no secret.
 Send it to an admin for "qmesh add". Running it again prints the same request.
 INVITATION is the line from "qmesh invite", a file that holds it, or - for
-standard input.`,
+standard input.
+
+With a code from "qmesh invite --csv" there is nothing to send: the request is left
+at the hubs. If they are out of reach, "qmesh up" keeps trying. QMESH_CODE can hold
+the code, which keeps it out of the list of processes.`,
 		Example: `  qmesh join invitation.txt --name clinic-a-laptop > request.txt
+  qmesh join invitation.txt --code 7K2M-9XQD-4TRW-B8HN-5CVA-E3ZP
   qmesh join invitation.txt --name clinic-b-gateway --endpoint 198.51.100.4:41820`,
 		Args: operands("INVITATION..."),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := a.readInvitation(args)
 			if err != nil {
 				return err
 			}
-			r, err := daemon.Join(a.state, invitation, deviceName(name), endpoints)
+			code = cmp.Or(code, a.Getenv("QMESH_CODE"))
+			r, err := a.join(invitation, name, code, endpoints)
 			if err != nil {
 				return occupied(err)
 			}
-			a.notef("%s has key %s, for log %s. Send the request to an admin, and run 'qmesh up'.", r.Name, r.Key.Short(), r.Log.Short())
 			request := struct {
-				Request string   `json:"request"`
-				Key     wire.Key `json:"key"`
-			}{r.String(), r.Key}
+				Request string          `json:"request"`
+				Key     wire.Key        `json:"key"`
+				Hubs    *enrol.Standing `json:"hubs,omitempty"`
+			}{Request: r.String(), Key: r.Key}
+			if code == "" {
+				a.notef("%s has key %s, for log %s. Send the request to an admin, and run 'qmesh up'.", r.Name, r.Key.Short(), r.Log.Short())
+			} else {
+				a.notef("%s has key %s, for log %s.", r.Name, r.Key.Short(), r.Log.Short())
+				request.Hubs = a.leaveSlip(cmd.Context())
+			}
 			return report(a, request, func() { a.printf("%s", request.Request) })
 		},
 	}
-	cmd.Flags().StringVar(&name, "name", "", nameHelp)
+	cmd.Flags().StringVar(&name, "name", "", nameHelp+" (default: the computer's name)")
+	cmd.Flags().StringVar(&code, "code", "", codeHelp)
 	cmd.Flags().StringArrayVar(&endpoints, "endpoint", nil, endpointHelp)
-	require(cmd, "name")
 	return a.withJSON(cmd)
 }
+
+// join makes this device unless it exists. The name and the code may be empty.
+func (a *app) join(invitation, name, code string, endpoints []string) (roster.Request, error) {
+	id, _ := store.LoadIdentity(a.state) // joining reports what is wrong with it, or with an empty name
+	computer, _ := os.Hostname()
+	if name = deviceName(cmp.Or(name, id.Name, computer)); code == "" {
+		return daemon.Join(a.state, invitation, name, endpoints)
+	}
+	return daemon.JoinWithCode(a.state, invitation, name, endpoints, code)
+}
+
+const codeHelp = "leave the request at the hubs, under this device's `CODE` from 'qmesh invite --csv'"
 
 const nameHelp = "name this device `DEVICE`; a host's name loses its capitals and its domain"
 

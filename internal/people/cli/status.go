@@ -89,6 +89,9 @@ func (a *app) printStatus(s *api.Status) {
 	if s.Member {
 		t.row("address", fmt.Sprintf("%s in %s", s.Address, someOf(s.Networks, 5)))
 	}
+	if s.Request != nil {
+		t.row("request", fmt.Sprintf("held by %d of %s", s.Request.Held, count(s.Request.Hubs, "hub")))
+	}
 	if s.Running {
 		t.row("daemon", "running on "+s.Listen.String())
 	} else {

@@ -14,6 +14,7 @@ type column string
 
 const (
 	request  column = "request"
+	code     column = "code"
 	name     column = "name"
 	networks column = "network"
 	tags     column = "tags"
@@ -36,6 +37,7 @@ type kind struct {
 
 var kinds = []kind{
 	{request, []string{"request", "joinrequest"}, nil},
+	{code, []string{"code"}, nil},
 	{name, []string{"name", "devicename"}, nil},
 	{networks, []string{"network", "networks", "networkname"}, regexp.MustCompile(`network`)},
 	{tags, []string{"tag", "tags"}, nil},

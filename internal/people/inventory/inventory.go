@@ -20,10 +20,11 @@ const (
 	MaxRows  = 100_000
 )
 
-// A Row is one device. It has a Request, or else it is a phone, with a Name and a Via.
+// A Row is one device. It has a Request, or else it is a phone, with a Name and a Via. In a table for codes a Name is enough.
 type Row struct {
 	Line     int
 	Request  string
+	Code     string
 	Name     string
 	Networks []string
 	Tags     []string
@@ -39,6 +40,9 @@ type Row struct {
 
 // Phone reports whether the row is a stock WireGuard phone.
 func (r Row) Phone() bool { return r.Via != "" }
+
+// ByCode reports whether the row's device is to send its request by itself.
+func (r Row) ByCode() bool { return r.Request == "" && !r.Phone() }
 
 // A Problem is what is wrong with one line.
 type Problem struct {
@@ -64,30 +68,41 @@ type header struct {
 	// unheaded holds the columns with no heading in which a value has been seen.
 	unheaded map[int]bool
 	comma    string
+	// coded is set in a table for codes.
+	coded bool
 }
 
 // Parse reads an inventory. The header is the first row with a "request" or a "via"
 // column, and settles whether commas, semicolons or tabs part the cells.
 func Parse(text string) (Table, error) {
-	if len(text) > MaxBytes {
-		return Table{}, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
-	}
-	cells, r, err := sheet.Open(text, func(c string) bool { return columnOf(c) == request || columnOf(c) == via })
-	switch {
-	case err != nil:
+	cells, r, err := open(text, fmt.Sprintf("%q column, or for phones %q,", request, via), request, via)
+	if err != nil {
 		return Table{}, err
-	case cells == nil:
-		return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, sheet.MaxPreamble)
 	}
-	return readTable(r, cells)
+	return readTable(r, cells, false)
 }
 
-func readTable(r *csv.Reader, cells []string) (Table, error) {
+// open finds the first row with one of some columns, which an error calls sought.
+func open(text, sought string, columns ...column) ([]string, *csv.Reader, error) {
+	if len(text) > MaxBytes {
+		return nil, nil, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
+	}
+	cells, r, err := sheet.Open(text, func(c string) bool { return slices.Contains(columns, columnOf(c)) })
+	if err == nil && cells == nil {
+		err = fmt.Errorf("%w: no header row with a %s in the first %d rows", wire.ErrMalformed, sought, sheet.MaxPreamble)
+	}
+	return cells, r, err
+}
+
+func readTable(r *csv.Reader, cells []string, coded bool) (Table, error) {
 	var t Table
-	h := header{cells: cells, index: map[column]int{}, unheaded: map[int]bool{}, comma: string(r.Comma)}
+	h := header{cells: cells, index: map[column]int{}, unheaded: map[int]bool{}, comma: string(r.Comma), coded: coded}
 	line, _ := r.FieldPos(0)
 	for i, cell := range cells {
 		c := columnOf(cell)
+		if c == code && !coded { // it may be an asset's
+			c = ""
+		}
 		if _, twice := h.index[c]; twice {
 			return Table{}, Problem{line, fmt.Errorf("%w: two columns are headed %q: rename one", wire.ErrMalformed, c)}
 		}
@@ -162,12 +177,14 @@ func (h header) row(line int, cells []string) (Row, error) {
 		return ""
 	}
 	row := Row{
-		Line: line, Request: cell(request), Name: cell(name), Expires: cell(expires), Via: cell(via), Owner: cell(owner), Replace: cell(replace),
+		Line: line, Request: cell(request), Code: cell(code), Name: cell(name), Expires: cell(expires), Via: cell(via), Owner: cell(owner), Replace: cell(replace),
 		Networks: list(cell(networks)), Tags: list(cell(tags)), Routes: list(cell(routes)),
 	}
 	switch {
-	case row.Request == "" && !row.Phone():
+	case row.ByCode() && !h.coded:
 		return Row{}, errors.New("no request: paste the line that 'qmesh join' printed, give a phone its gateway under via, or delete the row")
+	case row.ByCode() && row.Name == "":
+		return Row{}, errors.New("a device that joins with a code needs a name")
 	case row.Request != "" && row.Phone():
 		return Row{}, errors.New("both a request and a via: only a phone has a gateway, and it has no request")
 	case row.Phone() && row.Name == "":
