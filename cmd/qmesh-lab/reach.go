@@ -33,6 +33,7 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().BoolVar(&trace, "trace", false, "print the layout, the faults and the late arrivals")
 	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
 	cmd.Flags().StringVar(&o.Fault, "fault", "", "strike only with one `KIND` of fault, once, for 20 s")
+	cmd.Flags().Uint64Var(&o.Draw, "draw", 0, "play each seed's sites and faults with other losses and delays")
 	cmd.Flags().BoolVar(&o.OneWay, "one-way", false, "have the flows get no replies")
 	cmd.Flags().IntVar(&o.Hubs, "hubs", 0, "how many gateways advertise an address (default: drawn by the seed)")
 	cmd.Flags().IntVar(&o.Slowness, "slowness", 0, "how many times slower than a quick machine the hubs are (default: 1, 2 or 4)")

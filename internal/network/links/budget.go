@@ -1,33 +1,28 @@
 package links
 
 import (
+	"context"
 	"net"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
 	"qmesh/internal/network/transport"
 )
 
-// A meteredConn charges QUIC's packets to a hub's budget.
+// A meteredConn shows QUIC's packets to a hub's window.
 type meteredConn struct {
 	net.PacketConn
 	mesh *Mesh
-}
-
-func (c meteredConn) WriteTo(data []byte, to net.Addr) (int, error) {
-	m := c.mesh
-	peer, _ := to.(transport.Addr)
-	m.mu.Lock()
-	m.node.Sent(time.Since(m.started), wire.Key(peer), len(data))
-	m.mu.Unlock()
-	return c.PacketConn.WriteTo(data, to)
 }
 
 func (c meteredConn) ReadFrom(data []byte) (int, net.Addr, error) {
 	n, from, err := c.PacketConn.ReadFrom(data)
 	if peer, ok := from.(transport.Addr); ok {
 		c.mesh.mu.Lock()
-		c.mesh.node.Received(wire.Key(peer))
+		if c.mesh.node.Received(time.Since(c.mesh.started), wire.Key(peer)) {
+			signal(c.mesh.room)
+		}
 		c.mesh.mu.Unlock()
 	}
 	return n, from, err
@@ -38,7 +33,28 @@ func (meteredConn) SetReadBuffer(int) error  { return nil }
 func (meteredConn) SetWriteBuffer(int) error { return nil }
 
 func (m *Mesh) mayWrite(to wire.Key, bytes int) bool {
+	if !m.cfg.Port.MayWrite(to) {
+		return false
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.node.MayWrite(time.Since(m.started), to, bytes)
+}
+
+// awaitRoom returns false if ctx ends first. The links that wait are woken in turn, each by the one before, while there is room.
+func (m *Mesh) awaitRoom(ctx context.Context, to wire.Key, bytes int) bool {
+	var woken bool
+	for !m.mayWrite(to, bytes) {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-m.room:
+			woken = true
+		case <-time.After(timing.Settle):
+		}
+	}
+	if woken {
+		signal(m.room)
+	}
+	return true
 }

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/network/timing"
 )
 
 // Limits on one link. A peer that exceeds one loses the link.
@@ -38,8 +37,8 @@ type link struct {
 	// dropped is set, under the Mesh's lock, once the node has hung up.
 	dropped bool
 	inflow  inflow
-	// mayWrite is overlay.Node.MayWrite.
-	mayWrite func(to wire.Key, bytes int) bool
+	// awaitRoom is the Mesh's.
+	awaitRoom func(ctx context.Context, to wire.Key, bytes int) bool
 
 	mu      sync.Mutex
 	backlog []byte
@@ -79,12 +78,8 @@ func (l *link) write() {
 
 func (l *link) writePaced(data []byte) error {
 	for part := range slices.Chunk(data, pacedBytes) {
-		for !l.mayWrite(l.peer, len(part)) {
-			select {
-			case <-l.conn.Context().Done():
-				return net.ErrClosed
-			case <-time.After(timing.Settle):
-			}
+		if !l.awaitRoom(l.conn.Context(), l.peer, len(part)) {
+			return net.ErrClosed
 		}
 		if _, err := l.out.Write(part); err != nil {
 			return err

@@ -48,6 +48,7 @@ type Port interface {
 	HandleConnected(f func(peer wire.Key))
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
+	MayWrite(to wire.Key) bool
 	SetLinks(directory.Links)
 	Surroundings() overlay.Surroundings
 	Partners() []wire.Key
@@ -80,6 +81,8 @@ type Mesh struct {
 	started   time.Time
 	// reviewed and relinked say that the view or the links have changed.
 	reviewed, relinked chan struct{}
+	// room wakes one link that waits for the window.
+	room chan struct{}
 
 	// around belongs to watch, once that runs.
 	around overlay.Surroundings
@@ -111,7 +114,7 @@ func New(cfg Config) (*Mesh, error) {
 			StatelessResetKey: new(quic.StatelessResetKey(wire.Digest("link-reset/1", cfg.Key))),
 		},
 		strangers: rate.NewLimiter(strangerBytesPerSec, MaxMessage),
-		reviewed:  make(chan struct{}, 1), relinked: make(chan struct{}, 1),
+		reviewed:  make(chan struct{}, 1), relinked: make(chan struct{}, 1), room: make(chan struct{}, 1),
 		node: overlay.New(overlay.Config{View: cfg.View, Contacts: cfg.Contacts, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}, 0),
 	}
 	m.transport.Conn = meteredConn{cfg.Port.PacketConn(), m}

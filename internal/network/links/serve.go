@@ -77,7 +77,7 @@ func (m *Mesh) dial(peer wire.Key) {
 // serve runs one connection until it ends, and reports whether it became the link to its peer.
 func (m *Mesh) serve(conn *quic.Conn, dialled bool) (adopted bool) {
 	addr, _ := conn.RemoteAddr().(transport.Addr)
-	l := &link{mayWrite: m.mayWrite, peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now()}
+	l := &link{awaitRoom: m.awaitRoom, peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now()}
 	defer l.close("done")
 	err := authenticate(conn, l.peer)
 	if err == nil {

@@ -42,24 +42,16 @@ func (n *Node) ask(p *peers.Peer, way Way) {
 	}
 	n.uplink.Asked(p.Key)
 	n.search.Asked(p)
-	n.ev.Send(p.Key, m, n.allowed(p, way))
+	n.ev.Send(p.Key, m, way)
 }
 
 // repeat sends the last ask again.
 func (n *Node) repeat(p *peers.Peer, way Way) {
-	n.ev.Send(p.Key, n.report(Ask, p.Key, p.Nonce()), n.allowed(p, way))
+	n.ev.Send(p.Key, n.report(Ask, p.Key, p.Nonce()), way)
 }
 
 // poll is a datagram.Poll.
 func (n *Node) poll(to wire.Key, way Way) { n.ev.Send(to, n.report(Ask, to, 0), way) }
-
-// allowed spares a hub that has no room for handshakes. A stranded device may have no UDP, and a connection that has stalled.
-func (n *Node) allowed(p *peers.Peer, way Way) Way {
-	if way == Wide && n.reports.IsTight(p) && n.judge.Verdict().Footing != standing.Stranded {
-		return Direct
-	}
-	return way
-}
 
 // report makes this device's half of a check. A stranger learns only that it is there.
 func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
@@ -118,6 +110,8 @@ func (n *Node) asked(from wire.Key, m Message) {
 	}
 	if m.Congestion >= n.reports.Level(p) {
 		n.reports.TakeLevel(p, m.Congestion)
+	} else if m.Congestion == 0 { // the answer will say whether it has eased
+		n.peers.Prompt(p)
 	}
 	n.names.TakeLack(p, m.Flags)
 	n.repairer.TakeAsk(p, m.Digest)

@@ -45,14 +45,12 @@ func TestCallersKeepToACongestedHubsBudgetUntilItEases(t *testing.T) {
 	if hub.told.Budgets[hub.key] != datagram.WorstCongestion.Budget() || !slices.ContainsFunc(w.devices[4:], warned) {
 		t.Fatalf("the hub has the budgets %v, or no caller knows", hub.told.Budgets)
 	}
-	dials := func(from, to *device, s Send) bool {
-		return to == hub && s.Way == Wide && from.reports.Level(from.peers.Find(hub.key)) >= datagram.Tight
-	}
-	if n := w.count(20*time.Second, dials); n > 0 {
-		t.Errorf("callers that knew tried it %d times by TCP", n)
-	}
 	w.queues, w.drops = nil, nil
-	if w.pass(time.Duration(datagram.WorstCongestion)*2*load.EaseAfter + 2*load.GaugeFor); slices.ContainsFunc(w.devices, warned) {
+	w.pass(6 * load.GaugeFor)
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return warned(d) && slices.Contains(d.told.Sources, hub.key) }) {
+		t.Error("its callers were not told that it has eased")
+	}
+	if w.pass(time.Duration(datagram.WorstCongestion)*2*load.EaseAfter - 4*load.GaugeFor); slices.ContainsFunc(w.devices, warned) {
 		t.Error("a budget has outlasted the congestion")
 	}
 }
@@ -89,8 +87,8 @@ func TestAHubThatOftenWaitsForAProcessorSetsABudgetOnlyInASmallMesh(t *testing.T
 	}
 }
 
-// A congested hub is not given up on for some seconds, however long it has owed an answer. The test passes while the bug shows.
-func TestKnownIssueABusyDeviceChecksOnlyACongestedHubThatHasDied(t *testing.T) {
+// A congested hub is not given up on for some seconds, however long it has owed an answer.
+func TestABusyDeviceChecksItsNextHubWhileACongestedOneIsMute(t *testing.T) {
 	w, all := roamers(t, 4, 1)
 	roamer := all[0]
 	first, next := w.byKey[roamer.place.Far[0].Key], w.byKey[roamer.place.Far[1].Key]
@@ -104,7 +102,10 @@ func TestKnownIssueABusyDeviceChecksOnlyACongestedHubThatHasDied(t *testing.T) {
 	first.off = true
 	w.pass(3 * time.Second)
 	asks := w.count(4*time.Second, func(from, to *device, s Send) bool { return from == roamer && to == next && s.Message.Kind == Ask })
-	if asks >= int(4*time.Second/timing.BusyCheck) {
-		t.Errorf("the bug is gone: it made %d checks", asks)
+	if asks < int(4*time.Second/timing.BusyCheck) {
+		t.Errorf("it made %d checks", asks)
+	}
+	if w.pass(timing.Unacked - 6*time.Second); !roamer.peers.Find(first.key).Silent() {
+		t.Error("it has not given the first up")
 	}
 }

@@ -180,6 +180,7 @@ func (n *Node) Survey(now time.Duration, s Surroundings) {
 	moved := s.Moves != was.Moves
 	if moved {
 		n.ev.MovedAt = now
+		n.reports.Moved()
 	}
 	arrived := func(key wire.Key) bool { return n.ev.Near(key) && !event.Among(was.Nearby, key) }
 	for _, p := range n.peers.All() {
@@ -251,14 +252,11 @@ func (n *Node) Abreast(now time.Duration) bool {
 	return n.judge.InTouch() && n.repairer.Abreast(n.place.Sources)
 }
 
-// MayWrite reports whether some bytes may be written on the link to a peer now. If not, ask again after timing.Settle.
+// MayWrite reports whether some bytes may be written on the link to a peer now. If not, ask again once Received has made room, or after timing.Settle.
 // Dropping a link's packets instead would make both ends repeat theirs, and then back off for minutes.
 func (n *Node) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
 	return n.uplink.MayWrite(now, to, bytes)
 }
 
-// Received follows each packet of a link, which may acknowledge what was written.
-func (n *Node) Received(from wire.Key) { n.uplink.Received(from) }
-
-// Sent charges a link's packet to the links' budget.
-func (n *Node) Sent(now time.Duration, to wire.Key, bytes int) { n.uplink.Sent(now, to, bytes) }
+// Received follows each packet of a link, which may acknowledge what was written. It reports whether that has made room.
+func (n *Node) Received(now time.Duration, from wire.Key) bool { return n.uplink.Received(now, from) }

@@ -96,7 +96,7 @@ func New(cfg Config, now time.Duration) *Node {
 	held, lookups := send.NewHeld(n.sender, cfg.Leased), send.NewLookups(ev, table, m, n.timeouts)
 	n.courier = send.NewCourier(n.sender, n.dialer, held, lookups)
 	n.prober = probe.New(ev, table, m, n.timeouts, n.sender, n.ranking.ShunsHere, secret)
-	n.mtu = mtu.New(ev, table, n.timeouts, n.prober, send.NewHeld(n.sender, cfg.Leased), n.budgets.Limit)
+	n.mtu = mtu.New(ev, table, n.timeouts, n.prober, send.NewHeld(n.sender, cfg.Leased), n.budgets.LatelyLimited)
 	n.address = self.NewAddress(ev, table, m, n.prober, n.courier, cfg.Advertise, len(cfg.Saved) == 0)
 	n.record = self.NewRecord(ev, m, n.address, cfg.Uplink, cfg.Source)
 	n.spares = search.NewSpares(ev, table, m, n.timeouts, n.sender, lookups, n.prober)

@@ -157,3 +157,6 @@ func (n *Node) Hail(now, since time.Duration, endpoint string, addrs []netip.Add
 	}
 	return wire.Key{}, nil
 }
+
+// MayWrite reports whether this device's queue has room for a write on the link to a peer. If not, ask again after timing.Settle.
+func (n *Node) MayWrite(to wire.Key) bool { return n.budgets.MayWrite(to) }

@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 	"qmesh/internal/network/timing"
 )
 
@@ -24,6 +25,14 @@ func (a Addr) String() string { return wire.Key(a).String() }
 // on the wire as they are, so the Addr that one comes from is a strong hint and no
 // proof: check it against the key in the TLS handshake. Closing it leaves the Mux open.
 func (m *Mux) PacketConn() net.PacketConn { return m.quic }
+
+// MayWrite reports whether a congested hub has room for a write on the link to a peer.
+func (m *Mux) MayWrite(to wire.Key) bool {
+	if m.links.Load().Budgets[m.key] == 0 {
+		return true
+	}
+	return ask(m, func(n *route.Node) bool { return n.MayWrite(to) })
+}
 
 type packetConn struct {
 	m      *Mux

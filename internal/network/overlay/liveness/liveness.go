@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -26,7 +27,7 @@ type Orders interface {
 	MayHaveMissed(*peers.Peer) bool
 }
 
-// Load says which hubs are too congested to be given up on.
+// Load says which hubs are so congested that they are given up on only after timing.Unacked.
 type Load interface {
 	IsTight(*peers.Peer) bool
 }
@@ -72,7 +73,7 @@ func (m *Monitor) Listen(p *peers.Peer) (fellSilent bool) {
 			}
 		}
 	}
-	if !m.peers.Owes(p, peers.SilentAfter) || m.load.IsTight(p) {
+	if !m.peers.Owes(p, peers.SilentAfter) || m.load.IsTight(p) && !m.ev.Due(p.OwedSince()+timing.Unacked) {
 		return false
 	}
 	p.GiveUp()
@@ -111,10 +112,17 @@ func (m *Monitor) pause(p *peers.Peer) time.Duration {
 		return timing.Upgrade
 	case p.Role == peers.PassedOver:
 		return min(max((m.ev.Now-p.OwedSince())/4, time.Second), timing.IdleCheck)
-	case m.Busy() && p == m.place.First():
+	case m.Busy() && m.isFirstAlive(p):
 		return timing.BusyCheck
 	}
 	return timing.IdleCheck
+}
+
+// isFirstAlive reports whether a peer is a source, and all those before it would have been given up on but for their congestion.
+func (m *Monitor) isFirstAlive(p *peers.Peer) bool {
+	i := slices.Index(m.place.Sources, p)
+	overdue := func(s *peers.Peer) bool { return m.load.IsTight(s) && m.peers.Owes(s, peers.SilentAfter) }
+	return i >= 0 && lists.Every(m.place.Sources[:i], overdue)
 }
 
 // sharesLinksWith reports whether this device has some of its site's links to the hubs, and a peer may have others.

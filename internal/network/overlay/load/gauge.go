@@ -15,7 +15,7 @@ const (
 	queueDelay = 150 * time.Millisecond
 	// Without such polls, congestion begins once leastLost checks are lost. A few callers cannot keep an uplink full by retrying.
 	leastLost = 32
-	// A level passes after EaseAfter without congestion, or at once if the queue is empty. A caller that hears nothing waits twice as long.
+	// A level passes after EaseAfter without congestion, or at once if the queue is empty. A caller that hears nothing waits three times as long at first, and then twice.
 	EaseAfter = 2 * time.Second
 )
 
@@ -70,7 +70,9 @@ func (g *gauge) full() bool {
 }
 
 // nearlyFull reports whether there is no room to spare.
-func (g *gauge) nearlyFull() bool { return g.queued() && 8*(g.asks-g.answers) >= g.asks }
+func (g *gauge) nearlyFull() bool { return g.queued() && g.losesSome() }
+
+func (g *gauge) losesSome() bool { return 8*(g.asks-g.answers) >= g.asks }
 
 func (g *gauge) queued() bool {
 	return g.stalled <= timing.Stall && g.answers > 0 && g.quickest > g.leastRTT+queueDelay

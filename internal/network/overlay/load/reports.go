@@ -103,7 +103,7 @@ func (r *Reports) LevelFor(to wire.Key) datagram.Congestion {
 func (r *Reports) TakeLevel(p *peers.Peer, level datagram.Congestion) {
 	switch {
 	case r.hubs.HasOffSite(p.Key):
-		r.setLevel(p, level)
+		r.setLevel(p, level, 3*EaseAfter)
 	case level > 0 && r.isAbove(p.Key):
 		if !r.passesOn {
 			r.review.Rechoose()
@@ -120,12 +120,19 @@ func (r *Reports) isAbove(key wire.Key) bool {
 	return r.ev.View.IsVoucher(key) || key.Compare(r.ev.View.Self) < 0
 }
 
-func (r *Reports) setLevel(hub *peers.Peer, level datagram.Congestion) {
+func (r *Reports) setLevel(hub *peers.Peer, level datagram.Congestion, lasts time.Duration) {
 	if level == 0 && r.Level(hub) == 0 {
 		return
 	}
-	if r.said.Edit(hub.Slot).set(r.ev.Now, level, 2*EaseAfter) {
+	if r.said.Edit(hub.Slot).set(r.ev.Now, level, lasts) {
 		r.review.Rechoose()
+	}
+}
+
+// Moved forgets the levels, since this device may no longer reach the hubs that named them.
+func (r *Reports) Moved() {
+	for _, hub := range r.hubs.Others() {
+		r.setLevel(hub, 0, 0)
 	}
 }
 
@@ -133,7 +140,7 @@ func (r *Reports) setLevel(hub *peers.Peer, level datagram.Congestion) {
 func (r *Reports) Tend() {
 	for _, hub := range r.hubs.Others() {
 		if said := r.said.Read(hub.Slot); said.level > 0 && r.ev.Due(said.easeAt) {
-			r.setLevel(hub, said.level-1)
+			r.setLevel(hub, said.level-1, 2*EaseAfter)
 		}
 	}
 }

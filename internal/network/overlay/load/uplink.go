@@ -33,10 +33,10 @@ type Uplink struct {
 	congestion congestion
 	gauge      gauge
 	window     window
-	// linksFreeAt is when the budget will have paid for what the links have sent. The last was let write at wroteAt.
-	linksFreeAt, wroteAt time.Duration
-	// orderAt is when the newest order came, and chasedAt when a caller last showed that it lacks one.
-	orderAt, chasedAt time.Duration
+	// wroteAt is when a link was last let write under a budget.
+	wroteAt time.Duration
+	// orderAt is when the newest order came.
+	orderAt time.Duration
 }
 
 // NewUplink returns one that has no limit yet.
@@ -72,9 +72,6 @@ func (u *Uplink) Stalled(by time.Duration) {
 // OrderCame says that a new order is on its way to the callers.
 func (u *Uplink) OrderCame() { u.orderAt = u.ev.Now }
 
-// Chased says that a caller lacks an order. Links then wait, for as long as the order is recent.
-func (u *Uplink) Chased() { u.chasedAt = u.ev.Now }
-
 // Tend ends the gauge's interval if it is time, and sets the level by it.
 func (u *Uplink) Tend() {
 	g, now, level := &u.gauge, u.ev.Now, u.Level()
@@ -87,8 +84,13 @@ func (u *Uplink) Tend() {
 	case g.full():
 		u.setLevel(min(level+2, u.worstLevel()))
 	case level == 0, g.nearlyFull():
+	case g.empty() && !g.losesSome():
+		u.setLevel(level - min(level, 2))
 	case now >= u.congestion.easeAt, g.empty():
 		u.setLevel(level - 1)
+	}
+	if level > 0 && u.Level() == 0 {
+		u.tellEased()
 	}
 	g.polling = u.Level() > 0 || g.queued() && peers.Count(u.peers.All(), u.peers.Calls) >= polls
 	g.asks, g.answers, g.endAt = 0, 0, now+GaugeFor
@@ -123,11 +125,18 @@ func (u *Uplink) poll() {
 	}
 }
 
+// tellEased checks every caller within an interval, or an idle one would keep to the budget until its own next check.
+func (u *Uplink) tellEased() {
+	for _, p := range lists.Filter(u.peers.All(), u.peers.Calls) {
+		p.AskBy(u.ev.Now + p.Share(GaugeFor))
+	}
+}
+
 // limits reports whether what goes to a peer counts against a budget.
 func (u *Uplink) limits(to wire.Key) bool { return u.Level() > 0 && !u.ev.Near(to) }
 
-// Received follows a packet on the link from a peer.
-func (u *Uplink) Received(from wire.Key) { u.window.release(from) }
+// Received follows a packet on the link from a peer, and reports whether it has made room.
+func (u *Uplink) Received(now time.Duration, from wire.Key) bool { return u.window.release(now, from) }
 
 // MayWrite reports whether some bytes may be written on the link to a peer now.
 func (u *Uplink) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
@@ -137,21 +146,9 @@ func (u *Uplink) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
 	case !u.limits(to):
 		return u.window.take(now, to, bytes, windowFor(cmp.Or(u.ev.Around.Uplinks[u.ev.View.Self], directory.UsualUplink)))
 	}
-	chasing := now-u.chasedAt < EaseAfter && now-u.orderAt < timing.Recent
-	if chasing && u.Level() >= max(u.worstLevel(), datagram.Tight) {
-		return false
-	}
-	if now < max(u.linksFreeAt, u.wroteAt+timing.Grain) { // the last write may not have left yet
+	if now < u.wroteAt+timing.Grain { // the last write may not have left yet
 		return false
 	}
 	u.wroteAt = now
 	return true
-}
-
-// Sent charges a link's packet, or a repeated order, to the links' budget. A link's repeats count too, so under loss few links are busy at once.
-func (u *Uplink) Sent(now time.Duration, to wire.Key, bytes int) {
-	if u.limits(to) {
-		cost := time.Duration(bytes) * time.Second / time.Duration(u.Level().Budget())
-		u.linksFreeAt = min(max(u.linksFreeAt, now-timing.Settle)+cost, now+GaugeFor)
-	}
 }

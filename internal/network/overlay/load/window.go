@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -9,10 +10,12 @@ import (
 )
 
 const (
-	// A window holds what the uplink carries in windowTime, and at least leastWindow bytes.
+	// A window grows to what the uplink carries in windowTime, and at least to leastWindow bytes.
 	windowTime, leastWindow = 80 * time.Millisecond, 32 << 10
-	// Writes of up to smallWrite bytes never wait, and nor do any while at most fewLinks have some in flight.
-	smallWrite, fewLinks = 256, 4
+	// It starts from firstWindow, and again once no link has written for restartAfter.
+	firstWindow, restartAfter = 8000, 2 * time.Second
+	// Writes of up to smallWrite bytes never wait, and nor do those of the only link that has any in flight.
+	smallWrite = 256
 	// A write that nothing has followed for lostAfter gives up its room.
 	lostAfter = time.Second
 )
@@ -22,9 +25,15 @@ const (
 // Each link has its own congestion control, but an entry starts hundreds at once, and their first packets alone would fill the router's
 // queue for seconds. An order would then be dropped with them. So they wait here, and each acknowledgement lets the next one write.
 // The pace is thus the uplink's own, even if that is much slower than the hub was told. Orders and checks never wait.
+//
+// The window starts small and grows with each acknowledgement that has met no queue. So an order has the uplink to itself before its entry follows.
 type window struct {
 	flights map[wire.Key]flight
-	bytes   int
+	// bytes are in flight, and size may be.
+	bytes, size int
+	usedAt      time.Duration
+	// quickest is the shortest flight since it started.
+	quickest time.Duration
 }
 
 // A flight is what one link has written since its peer last sent anything. The last of that left at some time.
@@ -38,10 +47,15 @@ func windowFor(uplink directory.Kbits) int {
 }
 
 // take reports whether there is room for a write, and counts it if so. The second half of the room is for links that have nothing in flight.
-func (w *window) take(now time.Duration, to wire.Key, bytes, room int) bool {
+func (w *window) take(now time.Duration, to wire.Key, bytes, most int) bool {
 	if bytes <= smallWrite {
 		return true
 	}
+	if w.size == 0 || now-w.usedAt > restartAfter {
+		w.size, w.quickest = firstWindow, 0
+	}
+	w.size, w.usedAt = min(w.size, most), now
+	room := w.size
 	if w.bytes >= room/2 {
 		w.expire(now)
 	}
@@ -49,7 +63,7 @@ func (w *window) take(now time.Duration, to wire.Key, bytes, room int) bool {
 	if own > 0 {
 		room /= 2
 	}
-	if w.bytes >= room && len(w.flights) > fewLinks {
+	if w.bytes >= room && w.bytes > own {
 		return false
 	}
 	if w.flights == nil {
@@ -70,7 +84,16 @@ func (w *window) expire(now time.Duration) {
 }
 
 // release follows any packet on a link. One write's packets leave together, so the rest are close behind the first.
-func (w *window) release(from wire.Key) {
-	w.bytes -= w.flights[from].bytes
+func (w *window) release(now time.Duration, from wire.Key) bool {
+	f, ok := w.flights[from]
+	if !ok {
+		return false
+	}
+	took := now - f.at
+	if w.quickest = min(took, cmp.Or(w.quickest, took)); took < w.quickest+queueDelay {
+		w.size += f.bytes / 2
+	}
+	w.bytes -= f.bytes
 	delete(w.flights, from)
+	return true
 }

@@ -25,8 +25,6 @@ const (
 // An Uplink is this device's own budget, as load.Uplink keeps it.
 type Uplink interface {
 	Level() datagram.Congestion
-	Sent(now time.Duration, to wire.Key, bytes int)
-	Chased()
 }
 
 // A Visitor links to peers for a while, as choice.Guests does.
@@ -186,7 +184,6 @@ func (r *Repairer) send(to wire.Key, orders []*order, most int) {
 }
 
 func (r *Repairer) sendBody(to wire.Key, body []byte) {
-	r.uplink.Sent(r.ev.Now, to, len(body))
 	r.ev.Send(to, offer(body), datagram.Routed)
 }
 
@@ -202,7 +199,6 @@ func (r *Repairer) tradeGap() time.Duration {
 func (r *Repairer) Chase(p *peers.Peer, theirs datagram.Digest) {
 	if traded := r.repairs.Read(p.Slot).tradedAt == r.ev.Now; traded && r.hubs.HasSelf() && !r.ev.Near(p.Key) {
 		p.Said.Digest, r.repairs.Edit(p.Slot).behindAt = theirs, r.ev.Now
-		r.uplink.Chased()
 		r.peers.Recheck(p, r.ev.Now+r.peers.Timeout(p))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/network/route/liveness"
 	"qmesh/internal/network/route/peers"
 	"qmesh/internal/network/route/ways"
+	"qmesh/internal/network/timing"
 )
 
 // maxDialled leaves room for two ports at each of a few hundred hubs.
@@ -22,6 +23,7 @@ const maxDialled = 512
 type Load interface {
 	TakeDial(*peers.Peer) bool
 	KeepsToUDP(*peers.Peer) bool
+	IsTight(*peers.Peer) bool
 }
 
 // A Dialer holds those connections.
@@ -42,6 +44,8 @@ type dial struct {
 	hop event.Hop
 	// asked is when dialling began, and once it has opened, when it was first turned to since a packet came on it, at heard.
 	asked, heard time.Duration
+	// checked is when a check was last written on it.
+	checked time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
 }
@@ -62,7 +66,7 @@ func (r *Dialer) Dial(p *peers.Peer, first *packet.Packet, within time.Duration)
 	r.Await(p)
 	if d := r.connection(p.Key); d != nil {
 		connected = []peers.Path{{Hop: d.hop}}
-		if r.ev.Within(r.timeouts.Of(p), d.asked) {
+		if r.ev.Within(r.patience(p), d.asked) {
 			return connected
 		}
 	}
@@ -83,6 +87,14 @@ func (r *Dialer) Dial(p *peers.Peer, first *packet.Packet, within time.Duration)
 	return connected
 }
 
+// patience is how long a connection may be silent before another is dialled. A new one would wait in a congested hub's queue too.
+func (r *Dialer) patience(p *peers.Peer) time.Duration {
+	if r.load.IsTight(p) {
+		return timing.Unacked
+	}
+	return r.timeouts.Of(p)
+}
+
 // begin returns nil if the target is not to be dialled.
 func (r *Dialer) begin(p *peers.Peer, to directory.Target, within time.Duration) *dial {
 	if len(r.dials) >= maxDialled || r.ev.Site.OnLink(to.Addr) {
@@ -99,6 +111,20 @@ func (r *Dialer) Await(p *peers.Peer) {
 	if d := r.connection(p.Key); d != nil && d.asked <= d.heard {
 		d.asked = r.ev.Now
 	}
+}
+
+// TakeCheck reports whether a check is worth writing on a peer's connection. While the last is unanswered the
+// connection repeats that by itself, and another would only wait behind it.
+func (r *Dialer) TakeCheck(p *peers.Peer) bool {
+	d := r.connection(p.Key)
+	if d == nil {
+		return true
+	}
+	if d.checked > d.heard && r.ev.Within(timing.Queued, d.checked) {
+		return false
+	}
+	d.checked = r.ev.Now
+	return true
 }
 
 // Heard notes a packet from a hop.

@@ -121,11 +121,12 @@ func isSlow(p *peers.Peer) bool { return p.RTT.Timeout() >= time.Second }
 // and so this device has no address to offer. The first tries are made all the same, and so are the rare late ones.
 // One first try is enough if its relay had to be reached by TCP.
 func (u *Upgrader) cannotPunch(p *peers.Peer, t *tries) bool {
-	if isSlow(p) || len(u.ranking.Avoided(p)) > 0 {
+	streamed := u.peers.IsStreamed(p)
+	if isSlow(p) && !streamed || len(u.ranking.Avoided(p)) > 0 {
 		return false
 	}
 	first := timing.Early
-	if u.peers.FirstHop(p).Path.Stream != 0 {
+	if streamed {
 		first = u.timeouts.Of(p)
 	}
 	early := t.Gap > first && t.Gap < timing.Upgrade/2

@@ -195,6 +195,9 @@ func (t *Table) Reached(p *Peer) bool { return p.Works() && !t.ev.View.IsBarred(
 // FirstHop returns the nearest relay on a peer's path, or else the peer.
 func (t *Table) FirstHop(p *Peer) *Peer { return cmp.Or(t.byID[p.Path.Relays[0]], p) }
 
+// IsStreamed reports whether a peer's path begins with a connection. That turns each loss into delay, so one late answer says little.
+func (t *Table) IsStreamed(p *Peer) bool { return t.FirstHop(p).Path.Stream != 0 }
+
 // CrossesBarred reports whether a path has a relay that has been removed.
 func (t *Table) CrossesBarred(r Path) bool {
 	return slices.ContainsFunc(r.Through(), func(id packet.ID) bool {

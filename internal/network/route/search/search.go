@@ -181,11 +181,13 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 	}
 }
 
-// isGentle reports whether a peer is more likely late than out of reach. It has said that it is crowded, and nothing tells against its path.
+// isGentle reports whether a peer is more likely late than out of reach. Nothing tells against its path, and
+// it has said that it is crowded, or the connection to its relay may still be repeating a lost packet.
 func (r *Searcher) isGentle(p *peers.Peer) bool {
 	s := r.search(p)
 	blamed := s != nil && s.cause == silentRelay || r.needs.Ranking.Shuns(p)
-	return r.needs.Crowd.Besets(p) && !p.Path.None() && !blamed
+	repeating := p.Path.Relayed() && r.peers.IsStreamed(p) && !r.Unreached(p)
+	return (r.needs.Crowd.Besets(p) || repeating) && !p.Path.None() && !blamed
 }
 
 func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {

@@ -134,7 +134,9 @@ func (a *Address) AskOutside() {
 		hubs = lists.Filter(a.ev.Links.Sources, a.isFarHub)
 	}
 	if hub := a.peers.Get(hubs[a.ev.Rand.IntN(len(hubs))]); hub != nil {
-		a.prober.PingPath(hub)
+		if hub.Path.Stream == 0 { // a connection shows no address that datagrams could use
+			a.prober.PingPath(hub)
+		}
 		a.prober.PingAddresses(hub, true)
 	}
 }

@@ -122,13 +122,16 @@ func (c *Courier) Try(p *peers.Peer, message packet.Packet, wide bool) {
 	if wide {
 		paths = append(paths, c.dialer.Dial(p, &message, timing.Dial)...)
 	}
+	if len(paths) == 0 && !c.ev.Dir.Located(p.Key) {
+		c.lookups.Locate(p)
+	}
+	if isCheck := message.Channel == packet.Urgent && !message.IsOrder(); isCheck && !c.dialer.TakeCheck(p) {
+		paths = slices.DeleteFunc(paths, func(r peers.Path) bool { return r.Stream != 0 })
+	}
 	for i, r := range paths {
 		if !slices.Contains(paths[:i], r) {
 			c.sender.Write(p, r.Hop, message)
 		}
-	}
-	if len(paths) == 0 && !c.ev.Dir.Located(p.Key) {
-		c.lookups.Locate(p)
 	}
 }
 

@@ -113,8 +113,9 @@ func (s *Surveyor) ScoutIfDue(p *peers.Peer) {
 		gap = min(max(age/4, scoutSoon), timing.Upgrade)
 	}
 	gap += gap * time.Duration(s.ev.Key[0]^p.Key[1]) / 512 // or tunnels that began together would scout together
-	// A crowded peer that has slowed is more likely late by every path. So its own is timed again first.
-	switch late := slowed && s.needs.Crowd.Besets(p) && !t.retimed; {
+	// A crowded peer that has slowed is more likely late by every path, and a connection may only have lost a packet. So the path is timed again first.
+	mayBeLate := s.needs.Crowd.Besets(p) || s.peers.IsStreamed(p)
+	switch late := slowed && mayBeLate && !t.retimed; {
 	case t.returns >= flapping && !late:
 		s.Scout(p, true)
 	case s.ev.Within(gap, max(p.Since, t.scoutedAt)):

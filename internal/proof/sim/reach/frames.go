@@ -72,7 +72,6 @@ type unacked struct {
 
 func (d *stack) post(l *link, f frame) {
 	f.link = l.number
-	d.overlay.Sent(d.now(), l.peer, frameHeader+len(f.data))
 	d.routes.SendPacket(d.now(), l.peer, packet.Packet{Type: packet.Link, Body: f.encode()})
 }
 
@@ -99,7 +98,7 @@ func (d *stack) arm(l *link) {
 func (d *stack) flush(l *link, lostBefore time.Duration) {
 	for i := range min(window, len(l.unacked)) {
 		switch u := &l.unacked[i]; {
-		case u.sent == 0 && !d.overlay.MayWrite(d.now(), l.peer, len(u.data)):
+		case u.sent == 0 && !d.mayWrite(l, len(u.data)):
 			if i == 0 {
 				d.schedule(l, timing.Settle)
 			}
@@ -161,4 +160,8 @@ func (d *stack) read(l *link, f frame) {
 		}
 		l.message = nil
 	}
+}
+
+func (d *stack) mayWrite(l *link, bytes int) bool {
+	return d.routes.At(d.now()).MayWrite(l.peer) && d.overlay.MayWrite(d.now(), l.peer, bytes)
 }

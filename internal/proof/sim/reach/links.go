@@ -126,7 +126,7 @@ func (d *stack) raise(l *link) bool {
 }
 
 func (d *stack) receiveOnLink(from wire.Key, f frame) {
-	d.overlay.Received(from)
+	d.overlay.Received(d.now(), from)
 	l := d.findLink(func(l *link) bool { return l.number == f.link && l.peer == from })
 	switch {
 	case f.kind == paddingFrame:

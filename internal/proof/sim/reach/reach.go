@@ -81,6 +81,8 @@ type Options struct {
 	Lease          time.Duration
 	// Fault, if set, is the one kind that strikes, once, for 20 s.
 	Fault string
+	// Draw picks the losses, the delays and the devices' own random numbers. The sites and the faults stay those of the seed.
+	Draw uint64
 	// OneWay has the flows get no replies. A silence is then the time between two arrivals.
 	OneWay bool
 	// Trace gets the layout, the faults, and who learnt each order when.
@@ -126,7 +128,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, o Options) *world {
-	w := &world{Options: o, net: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 1))}
+	w := &world{Options: o, net: simnet.New(seed ^ o.Draw<<40), random: rand.New(rand.NewPCG(seed, 1))}
 	w.Result = Result{Seed: seed, Size: drawSize(w.random, o.Size), Faults: map[string]int{}, Misses: map[Check]string{}}
 	return w
 }

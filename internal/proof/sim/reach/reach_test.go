@@ -124,13 +124,16 @@ func TestRemovalsCrossHubsWhoseUplinksAreThin(t *testing.T) {
 		t.Skip("takes many seconds of processor time")
 	}
 	for seed, o := range map[uint64]Options{707443: {}, 19: {Size: Medium, Hubs: 4, Lease: 48 * time.Hour, Fault: ThinHubs}} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			o.Design = Shipped
-			if r := Run(seed, o); r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[Recovery]+r.Misses[NoCrash] != "" {
-				t.Error(r)
-			}
-		})
+		for draw := range uint64(3) {
+			t.Run(fmt.Sprint(seed, "-", draw), func(t *testing.T) {
+				t.Parallel()
+				o := o
+				o.Design, o.Draw = Shipped, draw
+				if r := Run(seed, o); r.Misses[CutOff]+r.Misses[Leased]+r.Misses[Sealed]+r.Misses[Recovery]+r.Misses[NoCrash] != "" {
+					t.Error(r)
+				}
+			})
+		}
 	}
 }
 

@@ -130,7 +130,7 @@ func (s *Seat) honest() bool { return s.Host.Running() && !s.Lying }
 
 func (s *Seat) start() {
 	s.starts++
-	s.Rand = rand.New(rand.NewPCG(s.world.Seed, s.starts<<32|uint64(s.Host.Index)))
+	s.Rand = rand.New(rand.NewPCG(s.world.Seed^s.world.Draw<<40, s.starts<<32|uint64(s.Host.Index)))
 	s.watched, _ = path.Match(s.world.Watch, s.Name) // a bad pattern matches nothing
 	s.Host.Stop()
 	s.device = s.world.Design.Start(s)

@@ -1,0 +1,79 @@
+# One queue for a hub's uplink
+
+**Problem.** Seed 707443 thins all four hubs of 29 sites to 256 kbit/s, and half of those sites have no UDP. It [passed by luck](thin-hubs.md#a-seed-that-passes-by-luck), so any change of packets could fail CI.
+I added `--draw`, which plays a seed's sites and faults with other losses. Commit 518ad1ca failed 12 of 16 draws: 2 missed `cut-off` and 11 `recovery`.
+
+## The budget covered almost nothing
+
+I counted what was sent to one hub while it named 8 kB a second, before TCP had repeated any of it. It was 31 kB a second of control traffic, and 5 of tunnels, where 32 fit.
+
+| what escaped the budget | why |
+|---|---|
+| all that a gateway or a border passed on for its site | a relay let everything through, since it cannot read it. But a sealed message shows its lane |
+| probes and lookups | tunnels need them. But the tunnels had only failed because the uplink was full |
+| what hubs passed to each other | as above |
+| TCP's headers and acknowledgements | they double a small message, and were not counted |
+
+The hub also spent one and a half budgets: one on links and half on datagrams. So the uplink stayed full at the lowest level, and about half of all packets were lost.
+TCP then did the rest. Each connection is a hidden queue that no budget can empty, and its repeats were four fifths of the downlink.
+
+## What was built
+
+**One queue** (`route/load/queue.go`) now counts links, datagrams and relayed packets together. Orders go first, and leases, records and links are each sure of a third. A caller uses the same type for its share.
+
+Each row adds to the one above, and has 16 draws. The last column is the mean of each run's longest wait that was in time.
+
+| | draws that fail | miss `cut-off` | longest wait |
+|---|---|---|---|
+| before | 12 | 2 | 15.5 s |
+| callers count probes and what they relay, with twice the share; the window starts small | 14 | 8 | 12.9 s |
+| the usual share, renewals count too, and callers keep a level for longer | 7 | 2 | 14.5 s |
+| no second check on a stalled connection, and little unsent in the kernel | 3 | 1 | 16.5 s |
+| one queue at the hub, with TCP's headers counted | 8 | 1 | 11.2 s |
+| the hub goes down to 2 kB a second, and eases two levels at a time | 11 | 0 | 10.4 s |
+| the hub tells every caller when it has eased, and a caller with no connection may dial it | 1 | 0 | 9.2 s |
+
+**The stricter budget made `recovery` worse until the last row.** An idle caller kept to a budget for up to 10 s after the hub had lifted it, and would not dial a hub that had been congested before it died.
+
+These leave one part out. They count the devices in a run that waited over 2 s for an order, and a difference of 5 is chance.
+
+| without | waited over 2 s | outcome |
+|---|---|---|
+| nothing | 55 | |
+| the hub's two deepest levels | 78 | dropped, since they made entries late |
+| renewals in the budget | 83 | kept. Under a lease of less than an hour, only the relayed ones wait |
+| the window's small start | 67 | kept |
+| one check at a time on a connection | 60 | kept, since 5 draws missed `recovery` and not 2 |
+| little unsent in the kernel | 59 | dropped |
+| a trickle for a hub that has left a probe unanswered | 54 | dropped |
+
+**Wrong guess:** that a caller should hold back as soon as a hub is late, with no word from it. That failed 10 of 16 draws where 3 had failed. The budget also stops dials, so sites whose UDP had just been blocked were late.
+
+## What it cost entries
+
+`TestAnEntryCrossesTheLastTwoThinHubs` then failed. It allows 20 s, and had no margin before either. These are 18 draws, and each row adds to the one above.
+
+| | seconds to log the entry |
+|---|---|
+| before | 16 to 20 |
+| as above | 21 to 31 |
+| renewals that cannot wait are not charged to the votes' third | 18 to 28 |
+| the hub goes to its deepest levels one at a time | 18 to 22 |
+| relayed renewals wait; links no longer stop while an order is chased, since the queue puts orders first | 17 to 22 |
+| the window grows only while its flights meet no queue | 16 to 21 |
+| no probes of the MTU for 24 s after a budget | 17 to 20 |
+| no deeper levels | 15 to 19 |
+
+## The start
+
+A fifth of the draws failed before any fault, at sites with no UDP. A connection turns each lost packet into a delay, which the routes took for a slow or dead relay.
+
+| of 48 starts | fail | the median's part of its limit |
+|---|---|---|
+| before | 9 | 0.89 |
+| with the changes above | 3 | 0.80 |
+| no punches by a slow connection, and no asking a connection for the outside address | 3 | 0.75 |
+| a slow path by a connection is timed again before a survey | 2 | 0.75 |
+| and its search tries one relay first, and not all | 0 | 0.71 |
+
+The last costs a flow at such a site one more round of search when its relay dies. Its packets go by the spare ways meanwhile.
