@@ -77,3 +77,11 @@ A fifth of the draws failed before any fault, at sites with no UDP. A connection
 | and its search tries one relay first, and not all | 0 | 0.71 |
 
 The last costs a flow at such a site one more round of search when its relay dies. Its packets go by the spare ways meanwhile.
+
+## A hub that is not congested
+
+One grant makes a hub send a reply to each of its callers, three times over. That is 0.5 MB at once, where a router of 10 Mbit/s holds half as much. The gauge never sees so short a burst.
+So the same queue now runs at every hub, at the rate that it was told, and holds datagrams where a budget would drop them (`route/load/pacer.go`).
+
+An earlier prototype paced at the declared rate and made wide hubs worse, since a hub may be far wider than it was told. This one speeds up so as to drain within a second, so it only spreads bursts.
+In a swarm of 942 devices on four hubs of 10 Mbit/s, the last lease came 3.6 s after the start, where it had taken 7.6 s. The cut-offs did not change. That is one run each.

@@ -96,6 +96,39 @@ func TestACongestedHubsLinksWaitForOrdersAndNotForVotes(t *testing.T) {
 	}
 }
 
+func TestAHubSpreadsABurstBehindOrdersAndLosesNone(t *testing.T) {
+	w := newWorld(t, 0, []simnet.Uplink{public, easy}, []spec{{0, true}, {1, true}})
+	hub, gateway := w.devices[0], w.devices[1]
+	w.link(gateway, hub)
+	burst := func(from, to *device, count int) (atOnce int) {
+		from.sent = nil
+		for range count {
+			from.send(to, packet.Replica, make([]byte, 700))
+		}
+		return from.count(packet.Replica)
+	}
+	if n := burst(gateway, hub, 700); n != 700 {
+		t.Errorf("a device that is no hub sent %d of 700 at once", n)
+	}
+	if n := burst(hub, gateway, 700); n < 50 || n > 80 {
+		t.Errorf("the hub sent %d of 700 at once, want 50 kB of them", n)
+	}
+	hub.send(gateway, packet.Urgent, append([]byte{packet.OrderKind}, make([]byte, 700)...))
+	if hub.count(packet.Urgent) != 1 {
+		t.Error("an order waited")
+	}
+	if w.wait(200 * time.Millisecond); hub.count(packet.Replica) < 300 || hub.count(packet.Replica) > 450 {
+		t.Errorf("it sent %d in 0.2 s, want 10 Mbit/s of them", hub.count(packet.Replica))
+	}
+	if w.wait(300 * time.Millisecond); hub.count(packet.Replica) != 700 {
+		t.Errorf("it sent %d of 700 in all", hub.count(packet.Replica))
+	}
+	burst(hub, gateway, 10_000) // which would take 6 s at that rate
+	if w.wait(3 * time.Second); hub.count(packet.Replica) != 10_000 {
+		t.Errorf("it sent %d of 10,000 in 3 s", hub.count(packet.Replica))
+	}
+}
+
 func TestAStalledConnectionGetsNoMoreChecksAndACongestedHubNoMoreDials(t *testing.T) {
 	noUDP := easy
 	noUDP.NoUDP = true

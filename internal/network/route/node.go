@@ -46,6 +46,7 @@ type Node struct {
 	timeouts   *liveness.Timeouts
 	ranking    *rank.Ranking
 	budgets    *load.Budgets
+	pacer      *load.Pacer
 	handshakes *load.Handshakes
 	strangers  *load.Strangers
 	who        *load.Who
@@ -96,6 +97,7 @@ func New(cfg Config, now time.Duration) *Node {
 	held, lookups := send.NewHeld(n.sender, cfg.Leased), send.NewLookups(ev, table, m, n.timeouts)
 	n.courier = send.NewCourier(n.sender, n.dialer, held, lookups)
 	n.prober = probe.New(ev, table, m, n.timeouts, n.sender, n.ranking.ShunsHere, secret)
+	n.pacer = load.NewPacer(ev, table, cfg.Uplink)
 	n.mtu = mtu.New(ev, table, n.timeouts, n.prober, send.NewHeld(n.sender, cfg.Leased), n.budgets.LatelyLimited)
 	n.address = self.NewAddress(ev, table, m, n.prober, n.courier, cfg.Advertise, len(cfg.Saved) == 0)
 	n.record = self.NewRecord(ev, m, n.address, cfg.Uplink, cfg.Source)
@@ -144,6 +146,7 @@ func (n *Node) Flush() Effects {
 		ev.Out.Snapshots = append(ev.Out.Snapshots, n.snapshot(p))
 	}
 	n.budgets.Enforce()
+	n.pacer.Pace()
 	n.address.Sending()
 	out := ev.Out
 	ev.Out = Effects{}

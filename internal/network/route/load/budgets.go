@@ -145,11 +145,7 @@ func (b *Budgets) overdraws(s event.Send) bool {
 	if q == nil || isTunnels(p) || b.peers.OnLAN(peers.Path{Hop: s.Hop}) {
 		return false
 	}
-	size := p.Size() + udpHeaders
-	if s.Hop.Stream != 0 {
-		size = p.Size() + tcpHeaders
-	}
-	switch c := classOf(p); {
+	switch c, size := classOf(p), costOf(&s); {
 	case p.Lane() == packet.OrderLane:
 		if b.Congested() && p.IsOrder() {
 			q.addFirst(now, size)
@@ -172,6 +168,13 @@ func (b *Budgets) overdraws(s event.Send) bool {
 // vouchers behind NAT go by relays, and do not count, since each such voucher asks all the others.
 func (b *Budgets) mayLapse(p *packet.Packet) bool {
 	return p.IsRenewal() && len(p.Relays) == 0 && b.ev.View.Roster.Authority().Lease < time.Hour
+}
+
+func costOf(s *event.Send) int {
+	if s.Hop.Stream != 0 {
+		return s.Packet.Size() + tcpHeaders
+	}
+	return s.Packet.Size() + udpHeaders
 }
 
 func isTunnels(p *packet.Packet) bool { return event.ForTunnel(p) || p.Channel == packet.Echoes }

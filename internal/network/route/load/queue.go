@@ -35,8 +35,11 @@ func (q *queue) timeFor(bytes int) time.Duration {
 
 // hasRoom does not ask the size. A packet may overdraw the queue, or small ones would always get ahead of large ones.
 func (q *queue) hasRoom(now time.Duration, c class) bool {
-	return q.emptyAt < now+q.timeFor(q.burst) || q.partAt[c] <= now
+	return q.roomAt() < now || q.partAt[c] <= now
 }
+
+// roomAt is when there will be room for any class.
+func (q *queue) roomAt() time.Duration { return q.emptyAt - q.timeFor(q.burst) }
 
 // add counts a packet of a class.
 func (q *queue) add(now time.Duration, c class, bytes int) {
