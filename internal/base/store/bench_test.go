@@ -3,11 +3,12 @@ package store
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"testing"
 )
 
 // region fills a database as a roster of 100,000 members does.
-func region(b *testing.B) (name string, db *DB) {
+func region(b testing.TB) (name string, db *DB) {
 	name = filepath.Join(b.TempDir(), DatabaseFile)
 	db, err := openDB(name)
 	if err != nil {
@@ -20,6 +21,24 @@ func region(b *testing.B) (name string, db *DB) {
 		b.Fatal(err)
 	}
 	return name, db
+}
+
+// Each byte that a start allocates is a page fault, and raises the daemon's peak.
+func TestAScanAllocatesItsValuesOnlyOnce(t *testing.T) {
+	_, db := region(t)
+	defer db.Close()
+	var before, after runtime.MemStats
+	var size uint64
+	runtime.ReadMemStats(&before)
+	for pair, err := range db.Scan("cp") {
+		if size += uint64(len(pair.Value)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; size == 0 || took > size*3/2 {
+		t.Errorf("a scan of %d bytes allocated %d", size, took)
+	}
 }
 
 // BenchmarkCommit saves what an entry does: a head, the entry, and 25 of the roster's parts. Snapshots are included.

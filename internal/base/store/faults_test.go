@@ -105,7 +105,7 @@ func (d *modelDisk) open() (j *journal, durable bool, err error) {
 
 func (j *journal) all() (Batch, error) {
 	found := Batch{}
-	return found, j.each(j.reader, "", nil, func(key string, value []byte) error { found[key] = value; return nil })
+	return found, j.each(j.reader, "", nil, func(key string, value []byte) error { found[key] = bytes.Clone(value); return nil })
 }
 
 // A crashTrial commits batches to a model disk, and tries power cuts ahead of each step.

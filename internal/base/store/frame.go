@@ -128,8 +128,10 @@ func (e *readError) Error() string   { return fmt.Sprintf("%v: %v", ErrUnreadabl
 func (e *readError) Unwrap() []error { return []error{ErrUnreadable, e.cause} }
 
 // read calls it damage only if the bytes are wrong twice.
-func (e extent) read(f io.ReaderAt) ([]byte, error) {
-	data := make([]byte, e.size)
+func (e extent) read(f io.ReaderAt) ([]byte, error) { return e.readInto(make([]byte, e.size), f) }
+
+func (e extent) readInto(room []byte, f io.ReaderAt) ([]byte, error) {
+	data := slices.Grow(room[:0], int(e.size))[:e.size]
 	for range 2 {
 		switch _, err := f.ReadAt(data, e.at); {
 		case errors.Is(err, fs.ErrClosed):

@@ -83,6 +83,7 @@ func (x *index) get(f io.ReaderAt, key string, held *heldBlock) ([]byte, error) 
 }
 
 // each visits, in order, the keys that start with prefix once a batch of such keys is laid over the file.
+// It only lends each value.
 func (x *index) each(f io.ReaderAt, prefix string, over Batch, visit func(key string, value []byte) error) error {
 	newer := slices.Collect(maps.Keys(over))
 	for key := range x.changed {
@@ -120,13 +121,13 @@ func (x *index) each(f io.ReaderAt, prefix string, over Batch, visit func(key st
 	return visitNewer(len(newer))
 }
 
-func (x *index) eachOfSnapshot(f io.ReaderAt, prefix string, visit func(key string, value []byte) error) error {
+func (x *index) eachOfSnapshot(f io.ReaderAt, prefix string, visit func(key string, value []byte) error) (err error) {
+	var data []byte
 	for _, b := range x.from(prefix) {
 		if b.first > prefix && !strings.HasPrefix(b.first, prefix) {
 			break
 		}
-		data, err := b.read(f)
-		if err != nil {
+		if data, err = b.readInto(data, f); err != nil {
 			return err
 		}
 		for r := range frame(data).records() {

@@ -63,7 +63,7 @@ func (db *DB) Scan(prefix string) iter.Seq2[Pair, error] {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
 	err := j.each(j.reader, prefix, unsynced, func(key string, value []byte) error {
-		found[key] = detach(value)
+		found[key] = bytes.Clone(value)
 		return nil
 	})
 	if db.spoil(err) != nil {

@@ -45,12 +45,16 @@ func (n *Node) recognisesSite(self *roster.Member, nearby []wire.Key) bool {
 	return together > household || slices.ContainsFunc(nearby, gateway) || 2*together > n.computersOf(self.Networks[0])
 }
 
+// computersOf stops counting where a household can no longer be most of them.
 func (n *Node) computersOf(home string) uint32 {
 	if n.counted != n.view.Roster {
 		n.computers, n.counted = 0, n.view.Roster
 		for m := range n.counted.Scan() {
 			if m.Networks[0] == home && !m.Phone() && !n.view.IsVoucher(m.Key) {
 				n.computers++
+			}
+			if n.computers == 2*household {
+				break
 			}
 		}
 	}

@@ -8,31 +8,31 @@ import (
 	"qmesh/internal/base/wait"
 )
 
-// A voucher's work comes in bursts, such as a site's handshakes or a newcomer's fetch
+// Work comes in bursts, such as a start, a site's handshakes or a newcomer's fetch
 // of the whole log. Go would keep what a burst took until minutes after it.
 const (
 	// A period in which the process allocates less than calmBytes is calm.
 	calmPeriod = 3 * time.Second
 	calmBytes  = 512 << 10
 	// litterBytes is how much must have been allocated for a trim to be worth its collection.
-	litterBytes = 1 << 20
+	// A device that is no voucher waits for muchLitter, or it would pay for fresh pages during each removal.
+	litterBytes, muchLitter = 1 << 20, 8 << 20
 )
 
 // A trimmer decides from the count of all bytes ever allocated when to give memory back.
 type trimmer struct{ seen, trimmed uint64 }
 
 // due is called once in each calmPeriod.
-func (s *trimmer) due(allocated uint64) bool {
+func (s *trimmer) due(allocated, litter uint64) bool {
 	calm := allocated-s.seen < calmBytes
-	if s.seen = allocated; !calm || allocated-s.trimmed < litterBytes {
+	if s.seen = allocated; !calm || allocated-s.trimmed < litter {
 		return false
 	}
 	s.trimmed = allocated
 	return true
 }
 
-// trimMemory gives a voucher's spare memory back whenever it is calm again. Other devices
-// have little to spare, and would pay for the fresh pages during the next removal.
+// trimMemory gives spare memory back whenever the device is calm again.
 func (d *Daemon) trimMemory() {
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	for s := new(trimmer); ; {
@@ -41,10 +41,11 @@ func (d *Daemon) trimMemory() {
 			return
 		case <-time.After(wait.Coalesced(calmPeriod)):
 		}
-		if v := d.View(); !v.IsVoucher(v.Self) {
-			continue
+		litter := uint64(muchLitter)
+		if v := d.View(); v.IsVoucher(v.Self) {
+			litter = litterBytes
 		}
-		if metrics.Read(allocated); s.due(allocated[0].Value.Uint64()) {
+		if metrics.Read(allocated); s.due(allocated[0].Value.Uint64(), litter) {
 			debug.FreeOSMemory()
 		}
 	}

@@ -12,7 +12,7 @@ func TestATrimFollowsEachBurstOnceItIsOver(t *testing.T) {
 		{8 * litterBytes, false}, {calmBytes, false}, {0, true}, {0, false},
 		{calmBytes - 1, false}, {calmBytes - 1, false}, {2, true}, // a trickle adds up
 	} {
-		if allocated += period.allocates; s.due(allocated) != period.due {
+		if allocated += period.allocates; s.due(allocated, litterBytes) != period.due {
 			t.Errorf("period %d: due is not %v", i, period.due)
 		}
 	}
