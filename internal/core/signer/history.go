@@ -14,6 +14,8 @@ type Deed struct {
 	ID     wire.Hash
 	Change roster.Change
 	Lines  []Line
+	// Notes are the entry's, on this change.
+	Notes []roster.Note
 	// Amended means that some of it was not done as written.
 	Amended bool
 }
@@ -37,7 +39,7 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 			return nil, nil, fmt.Errorf("%w: entry %d has a note on no change", chain.ErrInvalid, e.Header.Position)
 		}
 		deed := &deeds[note.Change]
-		deed.Lines = append(deed.Lines, DescribeNote(r, note)...)
+		deed.Lines, deed.Notes = append(deed.Lines, DescribeNote(r, note)...), append(deed.Notes, note)
 		deed.Amended = deed.Amended || !note.RemovedTwice() && note.Reason != roster.ErrOverrules
 		if note.Reason == roster.ErrCancelled || len(note.Part.DropAdmins) > 0 {
 			retired = slices.DeleteFunc(retired, func(key wire.Key) bool { return slices.Contains(deed.Change.DropAdmins, key) })

@@ -138,6 +138,8 @@ type LogQuery struct {
 	From  uint64 `json:"from"`
 	Limit int    `json:"limit"`
 	Last  bool   `json:"last"`
+	// Actions asks for those of each change.
+	Actions bool `json:"actions,omitempty"`
 }
 
 type readersQuery struct {

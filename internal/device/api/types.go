@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/core/actions"
 	"qmesh/internal/device/enrol"
 )
 
@@ -265,6 +266,8 @@ func (e Entry) Parts() []Change {
 type Change struct {
 	ID   wire.Hash `json:"id"`
 	Text []string  `json:"text"`
+	// Actions says the same in typed fields, if the query asks for that.
+	Actions []actions.Action `json:"actions,omitempty"`
 	// Deciders names the admins who decided it. It is empty if this device does not know.
 	Deciders []string `json:"deciders,omitempty"`
 	// Approvals holds the approvals that decided it, from format 4 on. The entry's voters need not have approved it.

@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
+	"qmesh/internal/core/actions"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -44,6 +45,7 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	narrator.Actions = q.Actions
 	entries := []api.Entry{}
 	var installer chain.Ref
 	var mandate *chain.Mandate
@@ -83,6 +85,9 @@ func recordsFrom(archive *chain.Archive, position uint64) iter.Seq[chain.Record]
 
 // A Narrator puts entries in words. Any number of goroutines may use one.
 type Narrator struct {
+	// Actions adds those to each change.
+	Actions bool
+
 	names       *roster.Roster
 	past        chain.Succession
 	notes       store.Reader
@@ -92,7 +97,7 @@ type Narrator struct {
 // NewNarrator takes devices' names from a roster, and the rest of the account from a device's notes.
 func NewNarrator(names *roster.Roster, past chain.Succession, notes store.Reader) (Narrator, error) {
 	suspensions, err := account.Suspensions(notes)
-	return Narrator{names, past, notes, suspensions}, err
+	return Narrator{names: names, past: past, notes: notes, suspensions: suspensions}, err
 }
 
 // Describe puts one entry in words. Genesis has no judges. Later must yield at least the motions that follow it, in order.
@@ -126,6 +131,12 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 	switches := slices.ContainsFunc(deeds, func(deed signer.Deed) bool { return deed.Change.Format != 0 })
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
+		if n.Actions && deed.ID != signer.ID(&deed.Change) {
+			pardoned := deed.Lines[0].Keys[0]
+			c.Actions = []actions.Action{{Type: "pardon-admin", Name: signer.AdminName(judges.Authority, pardoned), Key: pardoned}}
+		} else if n.Actions {
+			c.Actions = actions.Of(r, judges.Authority, &deed.Change, deed.Notes)
+		}
 		c.Follows, c.Delegated = deed.Change.Follows, api.DelegatedOf(&deed.Change)
 		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
 		if t, tallied := tallies[deed.ID]; tallied {

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/people/outcome"
 )
 
 // An admin who has signed at a device that is out of touch is told to run the command again at a connected one.
@@ -17,6 +18,7 @@ func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (
 	if s.delegated() { // who is told to run a command again until it is accepted
 		if logged, done := s.view.Logged(c); done {
 			s.printf("%s", logged.ID().Short())
+			s.track(outcome.Subject{ID: logged.ID(), From: logged.Base + 1})
 			return s.tellLogged(ctx, logged.ID(), logged.Base)
 		}
 	}

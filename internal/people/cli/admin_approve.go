@@ -16,6 +16,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/core/signer/safety"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/outcome"
 )
 
 // minID is the least of an id that a command takes, and what commands print.
@@ -87,6 +88,7 @@ func (s *sitting) logged(entries []api.Entry, id string) (found bool, err error)
 		for _, c := range e.Changes {
 			if startsID(id, c.ID) {
 				s.notef("%s is in the log already, at position %d: %s.", c.ID.Short(), e.Position, someOf(c.Text, 2))
+				s.track(outcome.Subject{ID: c.ID, From: e.Position})
 				if c.Amended {
 					err = withNext(fmt.Errorf("%s was logged, but not done as written", c.ID.Short()), "see 'qmesh log --from %d'", e.Position)
 				}
@@ -177,6 +179,7 @@ func (s *sitting) approveAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.trackApproved()
 	items, leftOut := s.routine()
 	err = s.approve(ctx, decision{approve: items, begun: begun}, true, leftOut)
 	if err != nil && len(begun) > 0 {

@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/people/outcome"
 )
 
 func (a *app) removeCommand() *cobra.Command {
@@ -65,7 +66,9 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			if err := s.confirmRemoved(ctx, done); err != nil {
 				return err
 			}
-			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
+			c := roster.Change{Remove: keys}
+			s.printf("%s", signer.ID(&c).Short())
+			s.track(outcome.Subject{ID: signer.ID(&c), Change: c, From: s.began + 1})
 			return nil
 		}
 		err = s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})

@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
+	"qmesh/internal/people/outcome"
 )
 
 const (
@@ -59,6 +60,11 @@ type sitting struct {
 	asked bool
 	// mostNamed bounds the devices that a warning lists, unless it is 0.
 	mostNamed int
+	// subjects are the changes whose outcome is the command's, and began the position that was accepted at its start.
+	subjects []outcome.Subject
+	began    uint64
+	// haste is how much less than usual a delegate waits for the agents.
+	haste time.Duration
 }
 
 func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
@@ -114,7 +120,8 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
 	}
 	require(cmd, "key")
-	cmd.RunE = a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+	follow := a.withFollowUp(cmd)
+	cmd.RunE = follow.reporting(a, a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
 		if err := roster.CheckReason(reason); err != nil {
 			return err
 		}
@@ -122,7 +129,10 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if err != nil {
 			return err
 		}
-		s.wantLog, s.reason = log, reason
+		s.wantLog, s.reason, s.began = log, reason, s.ledger.Head().Header.Position
+		if follow.waits() {
+			s.haste = max(agentPatience-follow.patience, 0)
+		}
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
@@ -133,8 +143,8 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if err != nil && proposes && !s.asked {
 			s.tellUndelivered()
 		}
-		return s.stillAMember(err)
-	})
+		return follow.conclude(ctx, s, s.stillAMember(err))
+	}))
 	return cmd
 }
 
@@ -329,7 +339,11 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err != nil {
 		return err
 	}
-	return s.conclude(ctx, d.news(), held, barred, <-linked)
+	if err = s.conclude(ctx, d.news(), held, barred, <-linked); err == nil {
+		s.trackItems(d.approve, false)
+		s.trackItems(d.reject, true)
+	}
+	return err
 }
 
 var (

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/outcome"
 )
 
 // A delegate runs the admins' own commands. Where an admin would sign an approval, it signs a request, and waits for the agents.
@@ -77,6 +78,7 @@ func (s *sitting) request(ctx context.Context, item signer.Item) error {
 		return withNext(err, "nothing was asked for")
 	}
 	s.printf("%s", r.Tally.Change.Short())
+	s.track(outcome.Subject{ID: r.Tally.Change, Change: *r.Change, From: r.Change.Base + 1})
 	return s.followRequest(ctx, r)
 }
 
@@ -105,7 +107,7 @@ func (s *sitting) signRequest(ctx context.Context, c roster.Change) (r delegatio
 // followRequest waits for a request to close, and fails unless the accepted log has done all of it.
 func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error {
 	id, open := r.Tally.Change, true
-	for deadline := time.Now().Add(agentPatience); open && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(agentPatience - s.haste); open && time.Now().Before(deadline); {
 		if err := wait.For(ctx, busyEvery/2); err != nil {
 			return err
 		}
@@ -131,8 +133,13 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 	if s.ledger.Fate(id, r.Change.Base, s.ledger.Head().Hash) == chain.Landed {
 		return s.tellLogged(ctx, id, r.Change.Base)
 	}
-	return s.whyNotLogged(r, open)
+	return unansweredError{s.whyNotLogged(r, open)}
 }
+
+// An unansweredError says that a delegate's request is not in the log, so that --wait may go on waiting for it.
+type unansweredError struct{ error }
+
+func (e unansweredError) Unwrap() error { return e.error }
 
 func notAccepted(item signer.Item) error {
 	return withNext(fmt.Errorf("it is not accepted yet: %s", signatures(item)), "see 'qmesh pending %s'", item.ID)

@@ -16,18 +16,18 @@ import (
 
 // wholeLog returns what svc.Log would, but does the work here. A daemon keeps
 // its heap so small that it would spend most of the time collecting garbage.
-func wholeLog(ctx context.Context, svc api.Service) (entries []api.Entry, err error) {
+func wholeLog(ctx context.Context, svc api.Service, actions bool) (entries []api.Entry, err error) {
 	err = svc.Stream(ctx, api.History, func(file io.Reader, size int) error {
 		h, err := chain.ReadHistory(file, size)
 		if err == nil {
-			entries, err = describeHistory(ctx, svc, h)
+			entries, err = describeHistory(ctx, svc, h, actions)
 		}
 		return err
 	})
 	return entries, err
 }
 
-func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReader) ([]api.Entry, error) {
+func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReader, actions bool) ([]api.Entry, error) {
 	c := h.Bundle.Checkpoint
 	members, err := c.Roster()
 	if err != nil {
@@ -51,6 +51,7 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 	if err != nil {
 		return nil, err
 	}
+	narrator.Actions = actions
 	judges, entries := c.Mandates(), make([]api.Entry, h.Count+1)
 	// An entry that a reseat adopted is described again once the motions have been read.
 	motions, adopted := make([]*chain.Record, len(entries)), make([]*chain.Record, len(entries))

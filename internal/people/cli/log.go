@@ -26,27 +26,34 @@ const (
 
 func (a *app) logCommand() *cobra.Command {
 	var (
-		q        api.LogQuery
-		last     uint16
-		all, csv bool
+		q                api.LogQuery
+		last             uint16
+		all, csv, follow bool
 	)
 	cmd := &cobra.Command{
 		Use:   "log",
 		Short: "Show the accepted history, and who signed what",
 		Long: `Shows the newest accepted entries, oldest first. With --all, --json or --csv it
 prints all that this device holds. Vouchers hold the whole log, and other
-devices its recent part.`,
+devices its recent part.
+
+With --follow and --json it prints a line for each entry, until interrupted. To
+resume, give --from the last position that you stored, plus one. It fails if it
+would have to skip an entry, and waits while the daemon restarts.`,
 		Example: `  qmesh log
   qmesh log --from 120
+  qmesh log --follow --from 120 --json
   qmesh log --csv > audit.csv`,
 		Args: operands(),
 	}
-	cmd.RunE = a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+	show := func(ctx context.Context, svc api.Service, _ []string) error {
 		brief := !all && !csv && !a.json && last == 0 && !cmd.Flags().Changed("from")
 		if q.Limit = int(last); brief {
 			q.Limit = shownEntries
 		}
-		q.Last = q.Limit > 0
+		if q.Last, q.Actions = q.Limit > 0, a.json; follow {
+			return a.followLog(ctx, svc, q, cmd.Flags().Changed("from"))
+		}
 		entries, err := readLog(ctx, svc, q)
 		if err != nil {
 			return err
@@ -58,13 +65,21 @@ devices its recent part.`,
 		}
 		a.noteGaps(entries, q, brief)
 		return err
-	})
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if follow {
+			return a.onDaemon(show)(cmd, args)
+		}
+		return a.onDevice(show)(cmd, args)
+	}
+	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "go on printing entries as they are accepted")
 	cmd.Flags().Uint64Var(&q.From, "from", 0, "start at `POSITION`")
 	cmd.Flags().Uint16VarP(&last, "last", "n", 0, "only the newest `N` entries")
 	cmd.Flags().BoolVar(&all, "all", false, "every entry, in full")
 	cmd.Flags().BoolVar(&csv, "csv", false, "print CSV, with a row for each thing that an entry did")
 	a.withJSON(cmd)
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+	cmd.MarkFlagsMutuallyExclusive("follow", "csv")
 	cmd.MarkFlagsMutuallyExclusive("from", "last", "all")
 	cmd.AddCommand(a.verifyCommand())
 	return cmd
@@ -81,7 +96,7 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 	}
 	from, end := q.From, last[0].Position+1
 	if from == 0 && end > longLog {
-		if entries, err := wholeLog(ctx, svc); wire.Reason(err) == "" {
+		if entries, err := wholeLog(ctx, svc, q.Actions); wire.Reason(err) == "" {
 			return entries, err
 		}
 	}
@@ -98,7 +113,7 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 	for i := range pages {
 		start := from + uint64(i)*logPage
 		readers.Go(func() error {
-			page, err := svc.Log(ctx, api.LogQuery{From: start, Limit: logPage})
+			page, err := svc.Log(ctx, api.LogQuery{From: start, Limit: logPage, Actions: q.Actions})
 			// A device that has dropped old entries meanwhile begins further on.
 			pages[i] = slices.DeleteFunc(page, func(e api.Entry) bool { return e.Position >= start+logPage })
 			return err

@@ -20,9 +20,9 @@ const (
 
 func (a *app) receiptsCommand() *cobra.Command {
 	var (
-		patience time.Duration
-		all      bool
-		record   string
+		patience   time.Duration
+		all, check bool
+		record     string
 	)
 	cmd := &cobra.Command{
 		Use:   "receipts DEVICE",
@@ -50,11 +50,15 @@ what the removed one reached: machines, ports, times and bytes.`,
 				return err
 			}
 			r.Signed, r.Missing, r.Unheard = orEmpty(r.Signed), orEmpty(r.Missing), orEmpty(r.Unheard)
-			return report(a, r, func() { a.printReceipts(r, all) })
+			if err = report(a, r, func() { a.printReceipts(r, all) }); err == nil && check && len(r.Missing) > 0 {
+				err = pendingError{fmt.Errorf("%s yet to sign; run this again later", count(len(r.Missing), "device"))}
+			}
+			return err
 		}),
 	}
 	cmd.Flags().DurationVar(&patience, "wait", receiptPatience, "give up after this long with no new receipt")
 	cmd.Flags().BoolVar(&all, "all", false, "list every name, however many")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 3 while any receipt is missing")
 	cmd.Flags().StringVar(&record, "report", "", "write the signed record of the removal to `FILE`")
 	cmd.AddCommand(a.verifyRecordCommand())
 	return a.withJSON(cmd)

@@ -23,6 +23,7 @@ import (
 const (
 	exitFailure     = 1
 	exitUsage       = 2
+	exitPending     = 3
 	exitInterrupted = 130
 )
 
@@ -66,6 +67,9 @@ func Run(ctx context.Context, env Env, args ...string) int {
 	case !a.started || errors.As(err, new(usageError)):
 		a.notef("qmesh: %s", failureLine(withNext(err, "see '%s --help'", cmd.CommandPath())))
 		return exitUsage
+	case errors.As(err, new(pendingError)):
+		a.notef("qmesh: %s", failureLine(err))
+		return exitPending
 	default:
 		a.notef("qmesh: %s", failureLine(err))
 		return exitFailure

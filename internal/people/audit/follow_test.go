@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+)
+
+// A growingLog gains entries between calls, and is sometimes away. It holds none below its floor.
+type growingLog struct {
+	*rand.Rand
+	floor, end uint64
+}
+
+func (l *growingLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry, _ error) {
+	if l.IntN(3) == 0 {
+		return nil, api.ErrNotRunning
+	}
+	l.end += l.Uint64N(2 * followPage)
+	for p := max(q.From, l.floor); p < l.end && len(entries) < q.Limit; p++ {
+		entries = append(entries, api.Entry{Position: p})
+	}
+	return entries, nil
+}
+
+func (l *growingLog) Watch(ctx context.Context, each func(view.Event) error) error {
+	for ctx.Err() == nil {
+		_ = each(view.Event{})
+	}
+	return ctx.Err()
+}
+
+func TestAFollowerGetsEachEntryOnceOrFails(t *testing.T) {
+	enough := errors.New("enough")
+	follow := func(from uint64) (seen []uint64, err error) {
+		err = Follow(t.Context(), &growingLog{Rand: rand.New(rand.NewPCG(1, 1)), floor: 10}, api.LogQuery{From: from}, func(e api.Entry) error {
+			if seen = append(seen, e.Position); len(seen) == 3000 {
+				return enough
+			}
+			return nil
+		}, func(error) {})
+		return seen, err
+	}
+	if seen, err := follow(10); !errors.Is(err, enough) || seen[0] != 10 || seen[2999] != 3009 || len(slices.Compact(seen)) != 3000 {
+		t.Error(seen, err)
+	}
+	if seen, err := follow(9); !errors.Is(err, ErrGap) || seen != nil {
+		t.Error(seen, err)
+	}
+}

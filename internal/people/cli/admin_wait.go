@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
+	"qmesh/internal/people/outcome"
+)
+
+// A pendingError says that what a command asked for has not happened yet, and still may.
+type pendingError struct{ error }
+
+func (e pendingError) Unwrap() error { return e.error }
+
+// A followUp is what --wait and --json add to every signing command.
+type followUp struct {
+	cmd      *cobra.Command
+	patience time.Duration
+	json     bool
+	report   outcome.Report
+}
+
+func (a *app) withFollowUp(cmd *cobra.Command) *followUp {
+	f := &followUp{cmd: a.withJSON(cmd)}
+	cmd.Flags().DurationVar(&f.patience, "wait", 0, "wait up to `TIME` for it to take effect, and exit with 3 if it still waits")
+	return f
+}
+
+func (f *followUp) waits() bool { return f.cmd.Flags().Changed("wait") }
+
+// reporting makes the report all that --json prints on standard output, whether or not the command fails.
+func (f *followUp) reporting(a *app, run runFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		if f.json = a.json; !f.json {
+			return run(cmd, args)
+		}
+		stdout := a.Stdout
+		a.Stdout, a.json = a.Stderr, false
+		err := run(cmd, args)
+		a.Stdout, a.json = stdout, true
+		if err != nil && !errors.As(err, new(pendingError)) && f.report.State != outcome.Pending {
+			f.report.State, f.report.Error, f.report.Reason = outcome.Failed, failureLine(err), wire.Reason(err)
+		}
+		f.report.Changes = orEmpty(f.report.Changes)
+		return cmp.Or(err, report(a, f.report, nil))
+	}
+}
+
+// conclude follows what a sitting has signed, given how the command itself has ended.
+func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error {
+	unanswered := errors.As(ended, new(unansweredError))
+	if !f.waits() && !f.json || ended != nil && len(s.subjects) == 0 {
+		return ended
+	}
+	if len(s.subjects) == 0 { // it found nothing to sign, perhaps because of what this key has approved already
+		s.trackApproved()
+	}
+	if unanswered {
+		f.patience -= agentPatience - s.haste
+	}
+	err := f.look(ctx, s)
+	if ended != nil && (!unanswered || !f.waits()) {
+		if !unanswered {
+			f.report.State = outcome.Failed
+		}
+		return ended
+	}
+	if err == nil && f.report.State == outcome.Pending && f.patience > 0 && s.connected() {
+		err = f.await(ctx, s)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("the signatures stand, but their outcome is not known: %w", err)
+	case !f.waits():
+		return nil
+	case f.report.State == outcome.Failed:
+		return withNext(errors.New(f.report.Error), "see 'qmesh log' and 'qmesh pending'")
+	case f.report.State == outcome.Pending:
+		return pendingError{withNext(errors.New("it still waits"), "see 'qmesh pending', or run this again to go on waiting")}
+	}
+	for _, c := range f.report.Changes {
+		s.notef("%s: %s", c.ID, c.Stage)
+	}
+	return nil
+}
+
+// await waits out a restart of the daemon too.
+func (f *followUp) await(ctx context.Context, s *sitting) (err error) {
+	limited, stop := context.WithTimeout(ctx, f.patience)
+	defer stop()
+	for news := audit.News(limited, s.svc); f.report.State == outcome.Pending && news() == nil; {
+		if err = f.look(ctx, s); err != nil && !audit.DaemonAway(err) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (f *followUp) look(ctx context.Context, s *sitting) error {
+	var facts outcome.Facts
+	if s.delegated() {
+		requests, err := s.svc.Requests(ctx)
+		if facts.Requests = requests.Open; err != nil {
+			return err
+		}
+	}
+	err := s.refresh(ctx)
+	if facts.Ledger, facts.Queue = s.ledger, s.view.Survey().Waiting; err == nil && len(s.subjects) > 0 {
+		first := slices.MinFunc(s.subjects, func(a, b outcome.Subject) int { return cmp.Compare(a.From, b.From) })
+		facts.Entries, err = s.svc.Log(ctx, api.LogQuery{From: first.From})
+	}
+	if err == nil {
+		f.report = facts.Judge(s.subjects)
+	}
+	return err
+}
+
+// track notes a change whose outcome is the command's.
+func (s *sitting) track(subject outcome.Subject) {
+	if !slices.ContainsFunc(s.subjects, func(o outcome.Subject) bool { return o.ID == subject.ID }) {
+		s.subjects = append(s.subjects, subject)
+	}
+}
+
+func (s *sitting) trackItems(items []signer.Item, rejected bool) {
+	for _, item := range items {
+		s.track(outcome.Subject{ID: item.Hash(), Change: item.Change(), From: s.began + 1, Rejected: rejected})
+	}
+}
+
+// trackApproved notes all that waits with this key's approval, or for its vote.
+func (s *sitting) trackApproved() {
+	s.trackItems(lists.Filter(s.view.Survey().Waiting, func(item signer.Item) bool { return item.Approved || s.view.Owes(item) }), false)
+}

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"context"
+
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
+)
+
+// followLog starts where a query without --follow would.
+func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, exact bool) error {
+	if !exact {
+		first, err := svc.Log(ctx, api.LogQuery{Last: q.Last, Limit: max(q.Limit, 1)})
+		if err != nil {
+			return err
+		} else if len(first) > 0 {
+			q.From = first[0].Position
+		}
+	}
+	err := audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions},
+		func(e api.Entry) error { return report(a, e, func() { a.printLog([]api.Entry{e}, false) }) },
+		func(error) { a.notef("The daemon does not answer. This goes on when it does.") })
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
