@@ -144,6 +144,8 @@ func (d *draft) checkDelegation(g *Delegation) error {
 		return fmt.Errorf("%w: a delegation must expire", ErrInvalid)
 	case len(g.Tags) == 0 || len(g.Networks) == 0:
 		return fmt.Errorf("%w: a delegation needs a tag and a network", ErrInvalid)
+	case d.Supports(g.Tags):
+		return ErrSupportTag
 	case slices.ContainsFunc(d.Delegations(), func(o Delegation) bool { return o.Name == g.Name }):
 		return fmt.Errorf("%w: another delegate is called %s", ErrTaken, g.Name)
 	}

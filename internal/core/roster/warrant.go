@@ -192,6 +192,9 @@ func (s scope) holds(name string, tags, networks []string) error {
 }
 
 func (s scope) names(device string, tags, networks []string) error {
+	if s.r.Supports(tags) { // which a delegation from an earlier format may list
+		return ErrSupportTag
+	}
 	if other := lists.Without(tags, s.Tags); len(other) > 0 {
 		return fmt.Errorf("%.70s: %s may not use the tag %.70q", device, s.Name, other[0])
 	}

@@ -26,6 +26,8 @@ type diagnosis struct {
 	*Daemon
 	api.Explanation
 	why policy.Explanation
+	// declined is why the flow's source, when asked, did not try it.
+	declined wire.Refusal
 }
 
 func (g *diagnosis) add(step api.Step, format string, args ...any) {
@@ -115,6 +117,8 @@ func (g *diagnosis) investigate(ctx context.Context) {
 	patience := answerPatience
 	if g.fromHere() {
 		patience = trialPatience
+	} else if g.asksSource() {
+		patience = diag.TrialPatience
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -131,9 +135,9 @@ func (g *diagnosis) investigate(ctx context.Context) {
 	}
 	asking.Wait()
 	for i, key := range g.why.Carriers {
-		if tried && trial == diag.Answered {
+		if worked := tried && trial == diag.Answered; worked && (g.fromHere() || i == 0) {
 			g.describeWay(key, true)
-		} else {
+		} else if !worked {
 			g.describeWay(key, answering[i])
 			g.describeFinding(key, findings[i])
 			g.describeSkipped(key, findings[i], answering[i])
@@ -145,6 +149,8 @@ func (g *diagnosis) investigate(ctx context.Context) {
 		g.doubt("trial", "%s runs with --userspace and accepted a connection to %s, but the service behind its --expose has not answered", g.why.To, g.why.Service)
 	case tried:
 		g.describeTrial(trial, last != nil && last.Userspace)
+	case g.declined != "":
+		g.describeDeclined()
 	default:
 		g.describeNoTrial()
 	}
@@ -196,11 +202,13 @@ func (g *diagnosis) fromHere() bool {
 	return g.why.From.Member.Key == g.View().Self && !g.why.From.Routed()
 }
 
-// try opens the flow if it starts here and draws an answer: TCP to a port, or else an echo, if the rules allow one.
+// try opens the flow if it draws an answer: TCP to a port, or else an echo from here, if the rules allow one.
 func (g *diagnosis) try(ctx context.Context) (trial diag.Trial, tried bool) {
 	to, service := g.why.Target, g.why.Service
 	_, echoes := policy.Allows(g.View(), g.cfg.Clock.Now(), g.why.From, g.why.To, policy.Service{Proto: policy.ICMP})
 	switch {
+	case g.asksSource():
+		return g.tryAfar(ctx)
 	case !g.fromHere():
 	case service.Proto == policy.TCP && service.Port != 0:
 		return g.tunnel.Prober().TryConnect(ctx, netip.AddrPortFrom(to, service.Port)), true

@@ -3,6 +3,7 @@ package daemon
 import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/tunnel/diag"
 )
@@ -71,7 +72,10 @@ func (g *diagnosis) describeSkipped(key wire.Key, found *diag.Finding, answering
 func (g *diagnosis) describeTrial(trial diag.Trial, userspace bool) {
 	const topic = "trial"
 	to, service := g.why.To, g.why.Service
-	connecting := service.Proto == policy.TCP
+	connecting, here := service.Proto == policy.TCP, "this machine"
+	if !g.fromHere() {
+		here = g.why.From.String()
+	}
 	switch {
 	case trial == diag.Answered && connecting:
 		g.Reach = api.ReachSeen
@@ -88,11 +92,11 @@ func (g *diagnosis) describeTrial(trial diag.Trial, userspace bool) {
 		g.Reach = api.ReachClosed
 		g.pass(topic, "%s refused the connection: nothing listens on %s, or its firewall rejects it", to, service)
 	case trial == diag.Diverted && to.Routed():
-		g.doubt(topic, "this machine sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", g.why.Target)
+		g.doubt(topic, "%s sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", here, g.why.Target)
 	case trial == diag.Diverted:
-		g.fail("host", "this machine sends packets for %s elsewhere than into the tunnel; see 'qmesh status', and check this machine's routing table", to.Hosts.Addr())
+		g.fail("host", "%s sends packets for %s elsewhere than into the tunnel; see 'qmesh status', and check %[1]s's routing table", here, to.Hosts.Addr())
 	case trial == diag.Stopped:
-		g.fail("host", "this machine's own firewall or routes stop the traffic between its programs and the tunnel")
+		g.fail("host", "%s's own firewall or routes stop the traffic between its programs and the tunnel", here)
 	case trial == diag.Unproven:
 		g.doubt(topic, "%s answers the daemon's echo, but this machine's firewall was not tried; name a TCP port", to)
 	case !connecting:
@@ -109,6 +113,8 @@ func (g *diagnosis) describeNoTrial() {
 	switch from := g.why.From; {
 	case from.Routed() || from.Member.Phone():
 		g.doubt(topic, "nothing is certain to be in the way, but only %s itself can try it", from)
+	case g.triableAfar():
+		g.doubt(topic, "nothing is certain to be in the way; to try it, run this on %s, or on a device that is tagged %s", from, roster.SupportTag)
 	case !g.fromHere():
 		g.doubt(topic, "nothing is certain to be in the way; to try it, run this on %s", from)
 	case g.why.Service.Proto == policy.UDP:

@@ -35,7 +35,7 @@ func (t *Tunnel) dispatch(from wire.Key, body []byte) wire.Refusal {
 		t.observeEcho(from, m)
 	case envelope.Missed:
 		return t.takeRequest(from, m)
-	case envelope.LeadQuery, envelope.LeadReply, envelope.Inquiry, envelope.Reply:
+	case envelope.LeadQuery, envelope.LeadReply, envelope.Inquiry, envelope.Reply, envelope.TrialRequest, envelope.TrialReply:
 		return t.dispatchWithoutLease(from, m)
 	default:
 		return t.sessions.Receive(from, m)
@@ -58,6 +58,10 @@ func (t *Tunnel) dispatchWithoutLease(from wire.Key, m envelope.Message) wire.Re
 		return t.prober.Inquiry(from, m)
 	case envelope.Reply:
 		t.prober.Reply(from, m)
+	case envelope.TrialRequest:
+		return t.prober.TrialRequest(from, m)
+	case envelope.TrialReply:
+		t.prober.TrialReply(from, m)
 	}
 	return ""
 }

@@ -255,14 +255,14 @@ func (t *Tunnel) openStack() error {
 // attachToStack makes the parts that depend on which stack is open.
 func (t *Tunnel) attachToStack() {
 	reaping := teardown.Config{Filter: t.filter, Sessions: t.sessions, Deliver: t.deliver, Logger: t.cfg.Logger}
-	probing := diag.Config{Filter: t.filter, Mux: t.cfg.Mux, Connected: t.sessions.Connected, Inject: t.inject, Obstacles: t.obstacles}
+	probing := diag.Config{Filter: t.filter, Mux: t.cfg.Mux, Connected: t.sessions.Connected, Inject: t.inject, Obstacles: t.obstacles, Logger: t.cfg.Logger}
 	if t.user != nil {
 		reaping.Userspace, probing.Userspace = t.user, t.user
 	}
 	if t.host != nil {
 		reaping.Kernel = kernelSockets{t.filter.Self}
 	}
-	t.reaper, t.prober = teardown.New(t.ctx, reaping), diag.New(probing)
+	t.reaper, t.prober = teardown.New(t.ctx, reaping), diag.New(t.ctx, probing)
 	t.resolver = resolver.New(t.ctx, t.cfg.View, t.cfg.MTU, t.deliver)
 	if t.cfg.Dir != "" {
 		t.running.Go(flowlog.Open(t.ctx, flowlog.Config{Filter: t.filter, Dir: t.cfg.Dir, Userspace: t.user != nil, Warn: t.warn}))

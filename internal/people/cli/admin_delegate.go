@@ -71,6 +71,9 @@ With --remove-only it can remove such devices, and do nothing else.`,
 			return c, withNext(fmt.Errorf("%s is an admin's key", args[0]), "make the helpdesk its own with 'qmesh keygen'")
 		}
 		g.Key, g.Name, g.Tags = public.Key, public.Name, asLogged(g.Tags)
+		if slices.Contains(g.Tags, roster.SupportTag) { // in any format, so that no delegate gives it ahead of a switch
+			return c, roster.ErrSupportTag
+		}
 		if g.Expires, err = parseExpiry(expires, time.Now()); err != nil {
 			return c, err
 		}

@@ -32,6 +32,7 @@ func (a *app) formatCommand() *cobra.Command {
 		s.force = force
 		return s.proposeBuilt(ctx, func(r *roster.Roster) (c roster.Change, err error) {
 			if c.Format = format; format > r.Format() {
+				s.warnOfSupport(r, format)
 				c.Remove, err = s.forgottenTunnels(ctx, r)
 			}
 			return c, err
@@ -39,6 +40,22 @@ func (a *app) formatCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "switch even if a site is cut off, where a removal by former admins then stands alone, or if the early history is lost")
 	return cmd
+}
+
+// warnOfSupport names the devices to which a switch gives power, since a delegate may have tagged them.
+func (s *sitting) warnOfSupport(r *roster.Roster, format uint64) {
+	if r.Format() >= roster.SupportFormat || format < roster.SupportFormat {
+		return
+	}
+	var tagged []string
+	for m := range r.Scan() {
+		if slices.Contains(m.Tags, roster.SupportTag) {
+			tagged = append(tagged, m.Name)
+		}
+	}
+	if slices.Sort(tagged); tagged != nil {
+		s.notef("WARNING: after the switch, the tag %s lets these have other devices try connections: %s.", roster.SupportTag, someOf(tagged, 20))
+	}
 }
 
 // checkSwitchCloses refuses a switch that would close a former quorum while a site is dark. An approver asks only

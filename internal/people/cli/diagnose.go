@@ -86,8 +86,9 @@ and what the daemons at both ends know of their machines. A is this device unles
 given. PROTO is tcp, the default, or udp.
 
 It says "can reach" only once it has seen that. So from this device it opens and
-closes a connection to a TCP port, or with no port sends an echo. Every answer
-exits with 0; scripts read "allowed" and "reach" from --json.`,
+closes a connection to a TCP port, or with no port sends an echo. If this device
+is tagged qmesh-support, it has A try a TCP port. Every answer exits with 0;
+scripts read "allowed" and "reach" from --json.`,
 		Example: `  qmesh why clinic-a-archive
   qmesh why reception-phone clinic-a-archive:104
   qmesh why clinic-a-laptop 192.168.7.20:161/udp`,

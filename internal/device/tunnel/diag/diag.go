@@ -3,6 +3,7 @@ package diag
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -41,15 +42,22 @@ type Config struct {
 	Obstacles func(address netip.Addr, behind bool) (certain, suspected []string)
 	// Userspace is nil on TUN.
 	Userspace Userspace
+	Logger    *slog.Logger
 }
 
 // A Prober tries flows from this device, and asks other daemons about them.
 type Prober struct {
+	ctx       context.Context
 	cfg       Config
+	trials    trials
 	pings     pingTable
 	inquiries sync.Map // inquiryKey to chan Finding
 	answers   *rate.Limiter
 }
 
 // New returns a prober that answers ten inquiries a second, however many members ask.
-func New(cfg Config) *Prober { return &Prober{cfg: cfg, answers: rate.NewLimiter(10, 30)} }
+func New(ctx context.Context, cfg Config) *Prober {
+	p := &Prober{ctx: ctx, cfg: cfg, answers: rate.NewLimiter(10, 30)}
+	p.trials.sources, p.trials.services = rate.NewLimiter(rate.Every(sourceEvery), sourceBurst), rate.NewLimiter(rate.Every(serviceEvery), serviceBurst)
+	return p
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net/netip"
 	"strings"
+	"sync"
 	"time"
 
 	"qmesh/internal/base/lists"
@@ -55,17 +56,23 @@ type inquiryKey struct {
 
 // Inquire asks another daemon for its finding, until ctx ends. It needs no tunnel, so a lapsed device answers too.
 func (p *Prober) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, error) {
-	key, answer := inquiryKey{peer: peer}, make(chan Finding, 1)
-	rand.Read(key.nonce[:])
-	p.inquiries.Store(key, answer)
-	defer p.inquiries.Delete(key)
+	m := envelope.Inquiry{Flow: f}
+	rand.Read(m.Nonce[:])
+	return exchange[Finding](ctx, p, &p.inquiries, inquiryKey{peer, m.Nonce}, m)
+}
+
+// exchange repeats a question until its answer comes on the channel that it has put in awaited, or ctx ends.
+func exchange[Answer any](ctx context.Context, p *Prober, awaited *sync.Map, key inquiryKey, question envelope.Message) (none Answer, _ error) {
+	answer := make(chan Answer, 1)
+	awaited.Store(key, answer)
+	defer awaited.Delete(key)
 	for {
-		p.cfg.Mux.Send(peer, packet.Handshakes, envelope.Inquiry{Nonce: key.nonce, Flow: f}.Encode())
+		p.cfg.Mux.Send(key.peer, packet.Handshakes, question.Encode())
 		select {
 		case found := <-answer:
 			return found, nil
 		case <-ctx.Done():
-			return Finding{}, ctx.Err()
+			return none, ctx.Err()
 		case <-time.After(inquireEvery):
 		}
 	}

@@ -39,22 +39,26 @@ const (
 	echoRequest
 	echoReply
 	missed
+	trialRequest
+	trialReply
 )
 
 var decoders = map[kind]func([]byte) (Message, error){
-	initiation:  decode[Initiation],
-	response:    decode[Response],
-	challenge:   decode[Challenge],
-	check:       decode[Check],
-	proof:       decode[Proof],
-	inquiry:     decode[Inquiry],
-	reply:       decode[Reply],
-	declined:    decode[Declined],
-	leadQuery:   decode[LeadQuery],
-	leadReply:   decode[LeadReply],
-	echoRequest: decode[EchoRequest],
-	echoReply:   decode[EchoReply],
-	missed:      decode[Missed],
+	initiation:   decode[Initiation],
+	response:     decode[Response],
+	challenge:    decode[Challenge],
+	check:        decode[Check],
+	proof:        decode[Proof],
+	inquiry:      decode[Inquiry],
+	reply:        decode[Reply],
+	declined:     decode[Declined],
+	leadQuery:    decode[LeadQuery],
+	leadReply:    decode[LeadReply],
+	echoRequest:  decode[EchoRequest],
+	echoReply:    decode[EchoReply],
+	missed:       decode[Missed],
+	trialRequest: decode[TrialRequest],
+	trialReply:   decode[TrialReply],
 }
 
 type header struct {
