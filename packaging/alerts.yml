@@ -81,6 +81,17 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "An admin would not hear of a theft. Run qmesh status."}
+
+      - alert: QmeshDelegationEnding
+        expr: max by (job, delegate) (qmesh_delegation_remaining_seconds) < 3 * 86400 > -86400
+        labels: {severity: warning}
+        annotations: {summary: "The delegation to {{ $labels.delegate }} ends within three days, or has just ended. Renew it with qmesh delegate add."}
+
+      - alert: QmeshDelegationNearlySpent
+        expr: max by (job, delegate) (qmesh_delegation_remaining_uses / qmesh_delegation_uses and qmesh_delegation_remaining_seconds > 0) < 0.1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.delegate }} has under a tenth of its uses left. Read qmesh delegate digest, and renew it with qmesh delegate add."}
+
       - alert: QmeshWarning
         expr: qmesh_warnings > 0
         for: 30m

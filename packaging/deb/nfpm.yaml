@@ -36,6 +36,7 @@ contents:
   - {src: packaging/deb/qmesh.pkla, dst: /var/lib/polkit-1/localauthority/10-vendor.d/60-qmesh.pkla}
   - {src: packaging/deb/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/60-qmesh.conf}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/qmesh/examples/alerts.yml}
+  - {src: packaging/grafana.json, dst: /usr/share/doc/qmesh/examples/grafana.json}
   - {src: docs/*/*.md, dst: /usr/share/doc/qmesh}
   - {src: docs/images/console.png, dst: /usr/share/doc/qmesh/images/console.png}
   - {src: packaging/deb/copyright, dst: /usr/share/doc/qmesh/copyright}

@@ -9,13 +9,8 @@ import (
 
 // Now answers for the present, as a device's gate would by its view.
 func Now(p Present, q Question) (Answer, error) {
-	v, now := p.View, p.Now
-	date, dated := v.Date(now)
-	if !dated {
-		byOwnClock := *v
-		byOwnClock.Origin, byOwnClock.Doubt = now.Wall.Add(-now.Boot).UnixMilli(), 0
-		v, date = &byOwnClock, now.Wall
-	}
+	v, now := p.Dated(), p.Now
+	date, _ := v.Date(now)
 	a := newAnswer(q, span{momentOf(date, 0), momentOf(date, 0)})
 	a.Log, a.Position = p.Log, v.Position
 	find, err := newFinder(v.Roster, q.Target)
@@ -47,7 +42,7 @@ func Now(p Present, q Question) (Answer, error) {
 	if !v.Leased(now) {
 		a.doubt("no-lease", "This device has no lease, so it may lack recent changes and removals.")
 	}
-	if !dated {
+	if v != p.View {
 		a.doubt("clocks", "This device has no date from the vouchers, so expiries and timed rules go by its own clock: %s.", date.UTC().Format(time.RFC3339))
 	}
 	a.doubt("dark-site", "A device that is cut off goes by its older log until its lease ends. To list what that could still let in, add '--at now' on a voucher.")

@@ -18,6 +18,16 @@ type Present struct {
 	Now  clock.Time
 }
 
+// Dated returns the view, or if the vouchers have told it no date, a copy that goes by the device's own clock.
+func (p Present) Dated() *view.View {
+	if _, dated := p.View.Date(p.Now); dated {
+		return p.View
+	}
+	v := *p.View
+	v.Origin, v.Doubt = p.Now.Wall.Add(-p.Now.Boot).UnixMilli(), 0
+	return &v
+}
+
 type snapshot struct {
 	_                 struct{} `cbor:",toarray"`
 	Log, Root         wire.Hash

@@ -76,9 +76,10 @@ type Status struct {
 	// SecretEpoch counts the rotations up to the newest group secret that is held.
 	SecretEpoch uint64 `json:"secret_epoch"`
 
-	Members    int        `json:"members"`
-	Admins     []string   `json:"admins"`
-	Thresholds Thresholds `json:"thresholds"`
+	Members     int          `json:"members"`
+	Admins      []string     `json:"admins"`
+	Thresholds  Thresholds   `json:"thresholds"`
+	Delegations []Delegation `json:"delegations,omitempty"`
 
 	Listen netip.AddrPort `json:"listen"`
 	Links  []Link         `json:"links"`
@@ -101,6 +102,15 @@ type Status struct {
 	// Warnings say in plain words what needs a person, and the next step.
 	Warnings []string `json:"warnings"`
 	Counters Counters `json:"counters"`
+}
+
+// A Delegation says how much of one is left.
+type Delegation struct {
+	Name string `json:"name"`
+	// Left is in seconds, and is negative once it has ended.
+	Left     float64 `json:"left"`
+	Uses     int     `json:"uses"`
+	UsesLeft int     `json:"uses_left"`
 }
 
 // Thresholds are the numbers of the protocol at the accepted head.

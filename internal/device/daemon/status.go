@@ -166,6 +166,9 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 		s.Admins = append(s.Admins, admin.Name)
 	}
 	slices.Sort(s.Admins)
+	for _, g := range r.Delegations() { // agents go by their own clocks too
+		s.Delegations = append(s.Delegations, api.Delegation{Name: g.Name, Left: g.Expires.Time().Sub(d.cfg.Clock.Now().Wall).Seconds(), Uses: g.Uses, UsesLeft: g.Uses - g.NextUse()})
+	}
 
 	homes := maps.Collect(r.Homes())
 	s.Members = r.Len()

@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
 )
 
 //go:embed web
@@ -30,6 +31,7 @@ const historyPage = 50
 
 // A Device is the part of api.Service that the console can reach. None of it signs or imports.
 type Device interface {
+	audit.Device
 	Status(ctx context.Context) (api.Status, error)
 	Devices(ctx context.Context) ([]api.Device, error)
 	Seen(ctx context.Context) (api.Seen, error)
@@ -68,6 +70,14 @@ func Handler(d Device, token string) http.Handler {
 	data.Handle("/data/receipts", answer(func(r *http.Request) (receiptsView, error) {
 		return viewReceipts(d.Receipts(r.Context(), r.FormValue("device")))
 	}))
+	data.Handle("/data/rules", answer(func(r *http.Request) (rulesView, error) {
+		p, err := audit.Present(r.Context(), d)
+		if err != nil {
+			return rulesView{}, err
+		}
+		return viewRules(p, r.FormValue("find")), nil
+	}))
+	data.Handle("/data/access", answer((&inquirer{device: d}).ask))
 	data.Handle("/data/log", answer(func(r *http.Request) ([]api.Entry, error) {
 		from, err := strconv.ParseUint(r.FormValue("from"), 10, 64)
 		if err != nil {

@@ -99,7 +99,7 @@ func TestTheListOfDevicesSaysWhenItIsOld(t *testing.T) {
 func TestNoPageScrollsSidewaysOnAPhone(t *testing.T) {
 	_, tab := openCrowded(t)
 	tab.Do(chromedp.EmulateViewport(360, 800))
-	for page, text := range map[string]string{"Overview": "clinic-140-gateway", "Devices": "<b>0.5", "Removals": "Their leases", "History": "24,951"} {
+	for page, text := range map[string]string{"Overview": "clinic-140-gateway", "Devices": "<b>0.5", "Rules": "helpdesk", "Removals": "Their leases", "History": "24,951"} {
 		tab.Click(page)
 		tab.See(text)
 		tab.Shoot("narrow-" + page)

@@ -15,7 +15,7 @@ import (
 	"qmesh/internal/device/api"
 )
 
-// Handler serves GET /metrics. The page holds counts and the names of sites, and no key or address.
+// Handler serves GET /metrics. The page holds counts and the names of sites and delegates, and no key or address.
 func Handler(svc api.Service) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
@@ -73,6 +73,7 @@ func Format(s *api.Status) []byte {
 
 	p.gauge("cut_off", "1 if this voucher cannot hear most others, so that they all seem dark.", flag(s.CutOff))
 	p.sites(s.Sites)
+	p.delegations(s.Delegations)
 
 	c := &s.Counters
 	p.gauge("unheard_seconds", "How long the device has been cut off from news of removals, or 0 if it is in touch.", s.Unheard)
@@ -99,6 +100,18 @@ func (p *page) repairs(s *api.Status) {
 	for _, loss := range s.Losses {
 		p.sample("path_loss_ratio", loss.Share, label("device", loss.Device))
 	}
+}
+
+func (p *page) delegations(all []api.Delegation) {
+	each := func(name, help string, value func(api.Delegation) float64) {
+		p.family(name, "gauge", help)
+		for _, g := range all {
+			p.sample(name, value(g), label("delegate", g.Name))
+		}
+	}
+	each("delegation_remaining_seconds", "Time until the delegation ends. It is negative afterwards.", func(g api.Delegation) float64 { return g.Left })
+	each("delegation_remaining_uses", "Devices that the delegate may still change.", func(g api.Delegation) float64 { return float64(g.UsesLeft) })
+	each("delegation_uses", "Devices that the delegate may change in all.", func(g api.Delegation) float64 { return float64(g.Uses) })
 }
 
 func flag(b bool) float64 {

@@ -2,9 +2,13 @@ package metrics
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/common/expfmt"
@@ -12,6 +16,8 @@ import (
 
 	"qmesh/internal/device/api"
 )
+
+const dashboard = "../../../packaging/grafana.json"
 
 const awkward = "a \"quoted\\\" reason\nqmesh_member 7"
 
@@ -44,14 +50,16 @@ func TestPrometheusReadsTheStatus(t *testing.T) {
 			{Network: "a", Voucher: "a1", Health: "dark", Heard: new(120.0), Release: awkward}, {Network: "a", Voucher: "a2", Health: "dark"},
 			{Network: "b", Health: "ok", Up: new(7)},
 		},
-		Counters: api.Counters{BytesOut: 1 << 40, Refusals: map[string]uint64{awkward: 3}, Repairs: api.Repairs{Lost: 9, Repaired: 8, Parity: 40}},
-		Losses:   []api.Loss{{Device: "scanner", Share: 0.01}},
+		Counters:    api.Counters{BytesOut: 1 << 40, Refusals: map[string]uint64{awkward: 3}, Repairs: api.Repairs{Lost: 9, Repaired: 8, Parity: 40}},
+		Delegations: []api.Delegation{{Name: "helpdesk", Left: -60, Uses: 600, UsesLeft: 7}},
+		Losses:      []api.Loss{{Device: "scanner", Share: 0.01}},
 	})
 	for key, want := range map[string]float64{
 		"qmesh_member": 1, "qmesh_log_position": 25_000, "qmesh_log_lag_entries": 7, "qmesh_log_unsealed_entries": 0,
 		"qmesh_log_unsynced_entries": 1, "qmesh_log_frozen": 1, "qmesh_log_forked": 1, "qmesh_lease_remaining_seconds": 90.5,
 		"qmesh_site_health/a/dark": 1, "qmesh_site_heard_seconds/a/a1": 120, "qmesh_site_devices_up/b": 7, "qmesh_site_release_info/a/a1/" + awkward: 1,
 		"qmesh_lost_packets_total": 9, "qmesh_repaired_packets_total": 8, "qmesh_repair_packets_sent_total/parity": 40, "qmesh_path_loss_ratio/scanner": 0.01,
+		"qmesh_delegation_remaining_seconds/helpdesk": -60, "qmesh_delegation_remaining_uses/helpdesk": 7,
 		"qmesh_tunnel_bytes_total/out": 1 << 40, "qmesh_refusals_total/" + awkward: 3, "qmesh_build_info/1.2": 1,
 	} {
 		if value, ok := got[key]; !ok || value != want {
@@ -62,7 +70,7 @@ func TestPrometheusReadsTheStatus(t *testing.T) {
 
 func TestTheAlertsAndTheManualNameOnlyRealMetrics(t *testing.T) {
 	page := Format(&api.Status{})
-	for _, file := range []string{"../../../packaging/alerts.yml", "../../../docs/guides/monitoring.md"} {
+	for _, file := range []string{"../../../packaging/alerts.yml", dashboard, "../../../docs/guides/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
@@ -79,7 +87,31 @@ func TestTheAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed")
 	}
-	if out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/alerts_test.yml", "testdata/delegations_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func TestPrometheusParsesTheDashboardsQueries(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	var board struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	text, err := os.ReadFile(dashboard)
+	if err := errors.Join(err, json.Unmarshal(text, &board)); err != nil || len(board.Panels) == 0 {
+		t.Fatal(err)
+	}
+	rules, variables := "groups:\n- name: dashboard\n  rules:\n", strings.NewReplacer("$__rate_interval", "5m", "$instance", ".*")
+	for i, panel := range board.Panels {
+		for j, target := range panel.Targets {
+			rules += fmt.Sprintf("  - {record: panel%d_%d, expr: %q}\n", i, j, variables.Replace(target.Expr))
+		}
+	}
+	check := exec.CommandContext(t.Context(), "promtool", "check", "rules", "/dev/stdin")
+	check.Stdin = strings.NewReader(rules)
+	if out, err := check.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
 }

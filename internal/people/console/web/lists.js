@@ -3,7 +3,7 @@ import { get, getList } from "./data.js";
 import { button, count, el, few, folded, moment, nothing, number, pill, pills, say, short, table } from "./dom.js";
 
 const devicesPage = 100;
-const expiryCheck = 30_000; // access ends by itself, with no change of the log
+export const expiryCheck = 30_000; // access ends by itself, with no change of the log
 const askEvery = 120_000, askSilentEvery = 15_000;
 export const historyPage = 50; // as the server sends them
 
@@ -11,7 +11,13 @@ const go = (hash) => () => {
   location.hash = hash;
   scrollTo(0, 0);
 };
-const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
+export const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
+
+export const pager = (name, start, size, total, noun) => el("div.spread",
+  el("p.muted", `${number(start + 1)} to ${number(Math.min(start + size, total))} of ${count(total, noun)}`),
+  el("p",
+    button("Previous", start === 0, go(`${name}/${Math.max(0, start - size)}`)),
+    button("Next", start + size >= total, go(`${name}/${start + size}`))));
 
 const notes = (d) => folded(d.notes ?? [], 7, (some) => el("div.pills", some.map((note) => pill(say(note, "long"), note.tone))));
 
@@ -51,11 +57,7 @@ export async function devices(status, argument) {
     seen.silent?.length > 0 && el("div.muted", "These gateways did not answer:", pills(seen.silent, 8, "warn")),
     table(["Name", "Address", "Networks", "Key", "Last seen", "Release", "Notes"],
       page.map((d) => [el("div.name", d.name), el("code", d.address), pills(d.networks, 3), short(d.key), ...sighting(d), notes(d)])),
-    el("div.spread",
-      el("p.muted", `${number(start + 1)} to ${number(start + page.length)} of ${count(found.length, "device")}`),
-      el("p",
-        button("Previous", start === 0, go(`devices/${Math.max(0, start - devicesPage)}`)),
-        button("Next", start + page.length === found.length, go(`devices/${start + devicesPage}`)))),
+    pager("devices", start, devicesPage, found.length, "device"),
   ];
 }
 

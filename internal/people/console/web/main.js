@@ -1,11 +1,12 @@
 // Keeps the page that the address names up to date.
+import { access, askAboutAccess, rules } from "./access.js";
 import { get, takeToken } from "./data.js";
 import { el, notice, number, show } from "./dom.js";
 import { devices, history } from "./lists.js";
 import { overview } from "./overview.js";
 import { removals } from "./removals.js";
 
-const pages = new Map(Object.entries({ overview, devices, removals, history }));
+const pages = new Map(Object.entries({ overview, devices, rules, access, removals, history }));
 const every = 2000, typingPause = 150, slow = 1500;
 
 function alerts(s) {
@@ -52,11 +53,20 @@ async function refresh() {
 
 addEventListener("hashchange", refresh);
 document.addEventListener("visibilitychange", refresh);
-document.getElementById("search").addEventListener("input", () => {
-  window.history.replaceState(null, "", "#devices");
-  latest++; // an answer to the earlier words is of no use
-  clearTimeout(timer);
-  timer = setTimeout(refresh, typingPause);
+for (const [id, page] of [["search", "#devices"], ["find-rule", "#rules"]]) {
+  document.getElementById(id).addEventListener("input", () => {
+    window.history.replaceState(null, "", page);
+    latest++; // an answer to the earlier words is of no use
+    clearTimeout(timer);
+    timer = setTimeout(refresh, typingPause);
+  });
+}
+document.getElementById("question").addEventListener("keydown", ({ key }) => {
+  if (key !== "Enter") return;
+  askAboutAccess();
+  show("access-view"); // it answers another question
+  window.history.replaceState(null, "", "#access");
+  refresh();
 });
 document.getElementById("removed").addEventListener("change", (event) => {
   show("removals-view"); // it is of another device
