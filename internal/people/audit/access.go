@@ -94,11 +94,21 @@ func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period)
 
 // AccessByExport verifies an exported history, and answers by that. It must be of some log, unless that is zero.
 func AccessByExport(file []byte, log wire.Hash, q access.Question, p Period) (access.Answer, error) {
-	h, err := openHistory(file, log, nil)
-	if err != nil {
-		return access.Answer{}, err
+	answer := func(scheme wire.Scheme, opened func()) (access.Answer, error) {
+		h, err := openHistory(file, log, scheme)
+		if err != nil {
+			return access.Answer{}, err
+		}
+		opened()
+		return access.During(access.Evidence{History: h, Now: time.Now()}, q, p.From, p.Until)
 	}
-	return access.During(access.Evidence{History: h, Now: time.Now()}, q, p.From, p.Until)
+	// The replay takes one processor, so the others check the signatures meanwhile.
+	var later deferredChecks
+	a, err := answer(later.take, later.start)
+	if !later.passed() {
+		return answer(nil, func() {}) // which names what is wrong
+	}
+	return a, err
 }
 
 func openHistory(data []byte, log wire.Hash, scheme wire.Scheme) (*chain.History, error) {
