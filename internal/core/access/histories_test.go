@@ -116,7 +116,12 @@ func TestAnswersAgreeWithRealGatesOnRandomHistories(t *testing.T) {
 }
 
 func playHistory(w *world, seen map[access.Certainty]int) {
-	for range 50 {
+	steps := 50
+	if w.org.Spec.Seed%2 == 1 {
+		w.furnish()
+		steps = 20
+	}
+	for range steps {
 		w.step()
 	}
 	w.pass(lease)

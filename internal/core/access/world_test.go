@@ -181,8 +181,39 @@ func (w *world) edit() roster.MemberEdit {
 		roster.MemberEdit{Key: m, Expires: roster.Expiry(w.soon().Unix())}, roster.MemberEdit{Key: m, Expires: roster.Never},
 		roster.MemberEdit{Key: m, Owner: new(oneOf(w, "ann", "bob"))},
 		roster.MemberEdit{Key: gateway, AddRoutes: lan}, roster.MemberEdit{Key: gateway, AddRoutes: lan}, roster.MemberEdit{Key: gateway, DropRoutes: lan},
-		roster.MemberEdit{Key: w.org.Key("standby-a"), AddRoutes: lan, Standby: &roster.Pairing{Gateway: w.org.Key("gateway-a")}},
+		roster.MemberEdit{Key: w.org.Key("standby-a"), AddRoutes: lan, Standby: &roster.Pairing{Gateway: w.org.Key("gateway-a"), Shared: []netip.Addr{lan[0].Addr().Next()}}},
 	)
+}
+
+// furnish gives both clinics the same numbers and one a standby, and lets everything reach everything.
+func (w *world) furnish() {
+	lan := netip.MustParsePrefix("192.168.1.0/24")
+	var rules []roster.Rule
+	for _, network := range networks {
+		for _, sides := range [][2]netip.Prefix{{}, {lan, {}}, {{}, lan}} {
+			rules = append(rules, roster.Rule{From: roster.Selector{Network: network, Subnet: sides[0]}, To: roster.Selector{Subnet: sides[1]}})
+		}
+	}
+	var c roster.Change
+	for _, network := range networks {
+		c.Networks = append(c.Networks, roster.NetworkEdit{Name: network, Rules: &rules})
+	}
+	for _, gateway := range []string{"gateway-a", "gateway-b"} {
+		c.Edit = append(c.Edit, roster.MemberEdit{Key: w.org.Key(gateway), AddRoutes: []netip.Prefix{lan}})
+	}
+	if w.log(w.proposed(c)); w.org.Spec.Format < 4 {
+		return
+	}
+	// The gateway's access then ends, and a while later the standby's.
+	pairing := &roster.Pairing{Gateway: w.org.Key("gateway-a"), Shared: []netip.Addr{lan.Addr().Next()}}
+	for _, edit := range []roster.MemberEdit{
+		{Key: w.org.Key("standby-a"), AddRoutes: []netip.Prefix{lan}, Standby: pairing},
+		{Key: w.org.Key("gateway-a"), Expires: roster.Expiry(w.now.Add(lease).Unix())},
+		{Key: w.org.Key("standby-a"), Expires: roster.Expiry(w.now.Add(3 * lease).Unix())},
+	} {
+		w.pass(lease)
+		w.log(w.proposed(roster.Change{Seen: w.org.Head.Roster.Revision(), Edit: []roster.MemberEdit{edit}}))
+	}
 }
 
 func (w *world) step() {
