@@ -29,6 +29,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [passkeys-and-agents](passkeys-and-agents.md) | How can a phone approve for a key at an agent, through a desk that is not trusted? |
 | [sparing-votes](sparing-votes.md) | Why did approved changes wait, and what may an agent do by itself? |
 | [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
+| [trying-from-afar](trying-from-afar.md) | How can the IT desk have a laptop try a connection, and not have a port scanner? |
+| [scripting](scripting.md) | How does a script tell done from waiting, and a SIEM resume, with no released script broken? |
 | [who-had-access](who-had-access.md) | What can the log prove about who could reach a server last March, and how quickly? |
 | [enrolment-codes](enrolment-codes.md) | How do 10,000 requests reach the admins through hubs that nobody trusts, and that any stranger can call? |
 | [visits](visits.md) | How does a bounded journal keep what a thief reached, when the thief can fill it? |
