@@ -104,12 +104,15 @@ func (k *Keeper) stepGrants() time.Duration {
 	for who, r := range g.requests {
 		age := r.arrived - k.confirm.asOf
 		switch {
-		case now-r.arrived > k.facts.length() || k.facts.Barred(r.device):
+		case now-r.arrived > k.facts.length():
 			delete(g.requests, who)
 		case r.done:
+		case age > 0 && (r.Fresh || r.answered || age >= k.facts.length()): // it needs a newer confirmation
+		case k.facts.Barred(r.device): // asked last, since a hub holds thousands of requests
+			delete(g.requests, who)
 		case age <= 0:
 			fresh = append(fresh, r)
-		case !r.Fresh && !r.answered && age < k.facts.length():
+		default:
 			aged = append(aged, r)
 		}
 	}

@@ -120,8 +120,8 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if e := k.courier.errand; e != nil && e.root == r.Nonce {
 		return k.errandReplied(from, r)
 	}
-	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce {
-		return k.relayReplied(from, r)
+	if f := k.relay.flying(r.Nonce); f != nil {
+		return k.relayReplied(f, from, r)
 	}
 	made, ok := k.mint.madeAt(r.Nonce)
 	if !ok && slices.Contains(k.relay.flown[:], r.Nonce) {

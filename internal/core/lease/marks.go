@@ -105,7 +105,7 @@ type timekeeper struct {
 
 func (k *Keeper) toldTime(from wire.Key, r *Reading) {
 	made, ok := k.mint.madeAt(r.Nonce)
-	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce {
+	if f := k.relay.flying(r.Nonce); f != nil {
 		made, ok = f.left, true
 	}
 	if !ok || !k.facts.counts(from) {

@@ -16,13 +16,17 @@ const (
 	relayPatience = 500 * time.Millisecond
 	// A flight goes beyond its list from try widenFrom if it has reason, and on each widenEvery-th if not.
 	widenFrom, widenEvery = 4, 16
+	// mostOvertaken is how many earlier flights may still be out.
+	mostOvertaken = 6
 )
 
 // A relay fetches grants for those who ask it, one batch of their nonces at a time, by its
 // Merkle root. A site's relay asks a hub, which is a relay in turn, and a hub asks the panel.
 type relay struct {
-	queue     map[asker]*request
-	flight    *flight
+	queue  map[asker]*request
+	flight *flight
+	// overtaken holds the earlier flights whose requests are all in that one, and that may land sooner.
+	overtaken []*flight
 	canvass   canvass
 	notBefore time.Duration
 	// hubTill is until when others are known to take this voucher for a hub.
@@ -44,6 +48,8 @@ type flight struct {
 	left    time.Duration
 	// own is set while it carries a request of this device's, and downhill while it has no hub to go to.
 	own, downhill bool
+	// relayed is set while it is put to other relays, and not to the panel.
+	relayed bool
 	// served lists the vouchers whose grants will do, and passed those whose grants have gone on.
 	served, passed []wire.Key
 	// early holds grants that name what this device does not hold yet.
@@ -86,7 +92,7 @@ func (rl *relay) withdraw(self wire.Key) {
 func (k *Keeper) stepRelay() {
 	rl, now := &k.relay, k.now.Boot
 	if f := rl.flight; f != nil && (k.landed(f) || f.favour() && now >= rl.canvass.due) {
-		rl.flight, rl.canvass.open, rl.turn = nil, false, 0
+		rl.flight, rl.overtaken, rl.canvass.open, rl.turn = nil, nil, false, 0
 		if rl.canvass.tries > 1 && f.request.Fresh {
 			rl.hurryTill = now + lapsedRetry
 		}
@@ -95,6 +101,10 @@ func (k *Keeper) stepRelay() {
 		}
 	} else if f != nil && now >= rl.canvass.next() && now-f.left > k.facts.nonceLife() {
 		k.recall(f)
+		rl.overtaken = nil
+	} else if f != nil && now >= max(rl.canvass.due, k.takeOffAt()) && rl.isHeldUpBy(f) {
+		k.recall(f)
+		rl.overtaken = append(rl.overtaken, f)
 	}
 	if rl.flight == nil && len(rl.queue) > 0 && now >= k.takeOffAt() {
 		k.takeOff()
@@ -102,6 +112,34 @@ func (k *Keeper) stepRelay() {
 	if rl.flight != nil && now >= rl.canvass.next() {
 		k.fetch(rl.flight)
 	}
+}
+
+// isHeldUpBy reports whether a device with no lease is waiting behind a flight that has brought nothing. A new flight then takes both.
+// Otherwise each relay on the way from the panel would need a confirmation for its first flight, and then another for its second.
+// One to the panel is left alone, since a voucher starts afresh on a new request.
+func (rl *relay) isHeldUpBy(f *flight) bool {
+	if !f.relayed || len(f.passed) > 0 || len(rl.overtaken) == mostOvertaken {
+		return false
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(rl.queue)), func(r *request) bool { return r.Fresh })
+}
+
+// flights lists those that are out, the newest last.
+func (rl *relay) flights() []*flight {
+	if rl.flight == nil {
+		return rl.overtaken
+	}
+	return append(slices.Clip(rl.overtaken), rl.flight)
+}
+
+// flying returns the flight with a root, or nil.
+func (rl *relay) flying(root Nonce) *flight {
+	for _, f := range rl.flights() {
+		if f.request.Nonce == root {
+			return f
+		}
+	}
+	return nil
 }
 
 // nextFlight returns when stepRelay has work.
@@ -185,7 +223,7 @@ func (k *Keeper) fetch(f *flight) {
 	var reason bool
 	further := 2 * m
 	central := k.central(&around, panel)
-	if central {
+	if f.relayed = !central; central {
 		list, first = keep(panel, unserved), max(m, leastWitnesses+1)-len(f.served)
 		if f.request.Fresh {
 			// Somebody is waiting, so liars must cost no time. But if a hub is to spare, the vouchers behind NAT are left for the second try.
@@ -257,8 +295,8 @@ func (k *Keeper) isEngaged(voucher wire.Key) bool {
 	return voucher == k.self || k.relay.engaged.at(voucher) >= max(k.relay.canvass.began, k.now.Boot-k.facts.onFile())
 }
 
-func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
-	f, voucher := k.relay.flight, r.Grant.Voucher
+func (k *Keeper) relayReplied(f *flight, from wire.Key, r *Reply) error {
+	voucher := r.Grant.Voucher
 	if !k.facts.counts(voucher) || slices.Contains(f.served, voucher) || len(r.Path) > k.pathRoom() {
 		return nil
 	}
@@ -292,14 +330,12 @@ func (k *Keeper) pathRoom() int {
 
 // releaseEarly passes on the grants whose standing the device has come to hold.
 func (k *Keeper) releaseEarly() {
-	f := k.relay.flight
-	if f == nil {
-		return
-	}
-	f.served = keep(f.served, k.facts.counts)
-	for _, voucher := range slices.SortedFunc(maps.Keys(f.early), wire.Key.Compare) {
-		if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Standing) {
-			k.passOn(f, r)
+	for _, f := range k.relay.flights() {
+		f.served = keep(f.served, k.facts.counts)
+		for _, voucher := range slices.SortedFunc(maps.Keys(f.early), wire.Key.Compare) {
+			if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Standing) {
+				k.passOn(f, r)
+			}
 		}
 	}
 }

@@ -110,3 +110,18 @@ func TestAFileRenewsEveryTier(t *testing.T) {
 	}
 	w.wantLeases(t, time.Second, laptops...)
 }
+
+// A site starts bit by bit, while the vouchers still lack a quorum. Its first flights then carry only the first few devices.
+func TestTheLastToStartAreLeasedSoonAfterTheFirst(t *testing.T) {
+	w, laptops := campus(t, 200, short)
+	move(1, w.gateway(2), w.gateway(3), w.gateway(4), w.gateway(5))
+	w.Run(2 * short)
+	for _, d := range w.site(1) {
+		d.keeper = nil
+		w.After(time.Duration(w.rng.Int64N(int64(2*time.Second))), d.boot)
+	}
+	w.Run(5 * time.Second)
+	move(0, w.devices...)
+	w.Until(time.Minute, func() bool { return slices.ContainsFunc(laptops, (*device).leased) })
+	w.wantLeases(t, 1200*time.Millisecond, laptops...)
+}
