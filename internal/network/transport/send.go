@@ -178,11 +178,16 @@ func (t *traffic) read() Traffic {
 	return Traffic{t.rxPackets.Load(), t.rxBytes.Load(), t.txPackets.Load(), t.txBytes.Load()}
 }
 
+// Counts is Stats without the routes' part, which takes time for each peer.
+func (m *Mux) Counts() Stats {
+	c := &m.counts
+	return Stats{Control: c.control.read(), Tunnel: c.tunnel.read(), Relayed: c.relayed.read(), Split: c.split.Load(), Orders: c.orders.Load()}
+}
+
 // Stats returns the counters.
 func (m *Mux) Stats() Stats {
-	c := &m.counts
-	s := Stats{Stats: ask(m, (*route.Node).Stats), Control: c.control.read(), Tunnel: c.tunnel.read(), Relayed: c.relayed.read(), Split: c.split.Load()}
-	s.Orders = c.orders.Load()
+	c, s := &m.counts, m.Counts()
+	s.Stats = ask(m, (*route.Node).Stats)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for reason, count := range c.drops {

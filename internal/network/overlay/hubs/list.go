@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
 	"qmesh/internal/network/overlay/peers"
@@ -23,6 +24,7 @@ type List struct {
 	all    map[wire.Key]bool
 	self   bool
 	others []*peers.Peer
+	seats  *column.Column[int]
 	// view and around are what they were found from.
 	view   *view.View
 	around []wire.Key
@@ -30,7 +32,7 @@ type List struct {
 
 // NewList returns an empty list.
 func NewList(ev *event.Context, table *peers.Table, contacts []wire.Key) *List {
-	return &List{ev: ev, peers: table, contacts: contacts}
+	return &List{ev: ev, peers: table, contacts: contacts, seats: column.New(&table.Slots, 0)}
 }
 
 // Update follows a change of view or of surroundings, and reports whether the hubs may have changed.
@@ -83,7 +85,7 @@ func (l *List) SetOf(match func(*peers.Peer) bool) (set datagram.HubSet) {
 		if !match(hub) {
 			continue
 		}
-		if i, ok := l.ev.View.Roster.Authority().VoucherIndex(hub.Key); ok {
+		if i, ok := l.seatOf(hub); ok {
 			set.Add(i)
 		}
 	}
@@ -95,6 +97,15 @@ func (l *List) In(set datagram.HubSet, hub *peers.Peer) bool {
 	if len(set) == 0 {
 		return false
 	}
-	i, ok := l.ev.View.Roster.Authority().VoucherIndex(hub.Key)
+	i, ok := l.seatOf(hub)
 	return ok && set.Has(i)
+}
+
+// seatOf returns a hub's place among the vouchers. Each tick asks for every hub's, so it first tries the last.
+func (l *List) seatOf(hub *peers.Peer) (_ int, ok bool) {
+	a, seat := l.ev.View.Roster.Authority(), l.seats.Edit(hub.Slot)
+	if ok = *seat < len(a.Vouchers) && a.Vouchers[*seat] == hub.Key; !ok {
+		*seat, ok = a.VoucherIndex(hub.Key)
+	}
+	return *seat, ok
 }

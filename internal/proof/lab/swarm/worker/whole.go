@@ -42,7 +42,7 @@ func (w *worker) runWhole() {
 	})
 	var posted counts // the board also holds those of the device's earlier processes
 	for range time.Tick(countEvery) {
-		now := countsOf(running.Mux().Stats())
+		now := countsOf(running.Mux().Counts())
 		w.own.Messages.Add(now.messages - posted.messages)
 		w.own.Bytes.Add(now.bytes - posted.bytes)
 		w.own.Copies.Add(now.copies - posted.copies)
@@ -51,7 +51,7 @@ func (w *worker) runWhole() {
 	}
 }
 
-// countEvery is seldom enough to cost a hub with thousands of peers a thousandth of a core.
+// countEvery is seldom enough to cost a hub next to nothing.
 const countEvery = 250 * time.Millisecond
 
 type counts struct{ messages, bytes, copies uint64 }
