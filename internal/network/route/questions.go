@@ -106,7 +106,7 @@ func (n *Node) Admit(now time.Duration, from Hop, newcomer bool) bool {
 	return n.strangers.AllowSource(peers.Path{Hop: from}) && (!newcomer || n.strangers.AllowNewcomer())
 }
 
-// HandshakeWait returns how long a connection from an address is to wait for its handshake. Ask again after that, with waited set.
-func (n *Node) HandshakeWait(now time.Duration, from netip.Addr, waited bool) time.Duration {
+// HandshakeWait returns how long a connection from an address is to wait for its handshake. Ask again after that, and give the sum of the waits.
+func (n *Node) HandshakeWait(now time.Duration, from netip.Addr, waited time.Duration) time.Duration {
 	return n.At(now).handshakes.Wait(from, waited, n.budgets.Congested())
 }

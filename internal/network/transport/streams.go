@@ -8,11 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
+	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 	"qmesh/internal/network/timing"
 )
@@ -22,9 +24,11 @@ type streams struct {
 	// offered holds the accepted ones that await a bulk connection.
 	offered concurrent[token, *stream]
 	// cancels ends each connection, and each dial.
-	cancels     concurrent[route.Hop, *context.CancelFunc]
-	serial      atomic.Uint64
-	accepted    places
+	cancels  concurrent[route.Hop, *context.CancelFunc]
+	serial   atomic.Uint64
+	accepted places
+	// turnstile is passed by the readers of them all, for control traffic.
+	turnstile   sync.Mutex
 	onConnected atomic.Pointer[func(wire.Key)]
 }
 
@@ -95,8 +99,7 @@ func (m *Mux) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	conn := hello.Conn.(*corked).Conn
 	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-	for waited := false; ; waited = true {
-		var wait time.Duration
+	for waited, wait := time.Duration(0), time.Duration(0); ; waited += wait {
 		m.step(func(now time.Duration) { wait = m.node.HandshakeWait(now, remote.Addr().Unmap(), waited) })
 		if wait == 0 {
 			return nil, conn.SetReadDeadline(time.Time{})
@@ -205,10 +208,20 @@ func (m *Mux) serve(ctx context.Context, conn *tls.Conn, remote netip.AddrPort, 
 	m.workers.Go(s.write)
 	opened(s)
 
-	s.read(func(data []byte, segment int) { m.receive(data, segment, 0, s.origin(), nil) })
+	s.read(func(data []byte, segment int) { m.receiveFrames(s, data, segment) })
 
 	s.end()
 	unclaimed.Stop()
 	m.streams.open.Delete(hop.Stream)
 	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
+}
+
+// receiveFrames gives all the connections together no more turns than one of the port's readers has. If each had as many,
+// a busy hub would all but stop reading datagrams, and so the callers that still sent them would dial too.
+func (m *Mux) receiveFrames(s *stream, data []byte, segment int) {
+	if first := packet.Parse(data[:segment], make([]packet.Header, 0, packet.MaxRelays)); first.Lane() != packet.DataLane && !first.IsRemoval() {
+		m.streams.turnstile.Lock()
+		defer m.streams.turnstile.Unlock()
+	}
+	m.receive(data, segment, 0, s.origin(), nil)
 }

@@ -15,6 +15,13 @@ import (
 // So many needless handshakes are made at once, and then so many a second.
 const needlessBurst, needlessRate = 8, 2
 
+// A hub that is behind has yet to read the datagrams of those who dial. So past so many callers that it has not heard,
+// at once and in a second, each waits for doubt, and is then judged.
+const (
+	unheardBurst, unheardRate = 128, 50
+	doubt                     = time.Second
+)
+
 // A caller that waits for an answer repeats its check several times in stillHeard. So one that has not been heard for that long has lost its UDP.
 const stillHeard = 1500 * time.Millisecond
 
@@ -26,15 +33,18 @@ const stillHeard = 1500 * time.Millisecond
 type Handshakes struct {
 	ev *event.Context
 	// heard holds when a member's datagram last came from each address. served holds when each last had a handshake, or was heard on a connection.
-	heard, served map[netip.Addr]time.Duration
-	needless      *rate.Limiter
+	heard, served     map[netip.Addr]time.Duration
+	needless, unheard *rate.Limiter
 	// crowdedAt is when a handshake last had to wait.
 	crowdedAt time.Duration
 }
 
 // NewHandshakes returns one that has heard nobody.
 func NewHandshakes(ev *event.Context) *Handshakes {
-	return &Handshakes{ev: ev, heard: map[netip.Addr]time.Duration{}, served: map[netip.Addr]time.Duration{}, needless: rate.NewLimiter(needlessRate, needlessBurst)}
+	return &Handshakes{
+		ev: ev, heard: map[netip.Addr]time.Duration{}, served: map[netip.Addr]time.Duration{},
+		needless: rate.NewLimiter(needlessRate, needlessBurst), unheard: rate.NewLimiter(unheardRate, unheardBurst),
+	}
 }
 
 // Heard notes a message from a key. byUDP is set if it came in a datagram, on a path that is not shunned.
@@ -55,21 +65,25 @@ func (h *Handshakes) Forget() {
 	maps.DeleteFunc(h.served, old)
 }
 
-// Wait returns how long a connection from an address is to wait for its handshake. A caller that has
-// waited and is still there may be one whose firewall drops only the answers, so it has its turn unless the uplink is congested.
-func (h *Handshakes) Wait(from netip.Addr, waited, congested bool) time.Duration {
-	if waited && !congested {
+// Wait returns how much longer a connection from an address is to wait for its handshake. A caller that has waited
+// for more than doubt and is still there may be one whose firewall drops only the answers, so it has its turn unless the uplink is congested.
+func (h *Handshakes) Wait(from netip.Addr, waited time.Duration, congested bool) time.Duration {
+	if waited > doubt && !congested {
 		return 0
 	}
-	if h.hearsFrom(from, congested) && !h.ev.Take(h.needless) {
+	needless := h.hearsFrom(from, congested) || waited == doubt && h.ev.Within(doubt, h.served[from])
+	switch {
+	case needless && !h.ev.Take(h.needless):
 		h.crowdedAt = h.ev.Now
 		if congested {
 			return timing.Queued
 		}
-		return timing.Persist
-	}
-	if congested {
+		return timing.Persist - waited
+	case congested:
 		h.served[from] = h.ev.Now
+	case !needless && waited == 0 && !h.ev.Take(h.unheard):
+		h.crowdedAt = h.ev.Now
+		return doubt
 	}
 	return 0
 }

@@ -197,7 +197,7 @@ func (d *stack) closeStream(hop route.Hop) {
 	}
 }
 
-func (d *stack) HandshakeWait(from netip.Addr, waited bool) time.Duration {
+func (d *stack) HandshakeWait(from netip.Addr, waited time.Duration) time.Duration {
 	return d.routes.HandshakeWait(d.now(), from, waited)
 }
 

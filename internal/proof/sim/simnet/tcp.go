@@ -92,8 +92,8 @@ type Conn struct {
 	portUntil time.Duration
 	// hungUp is set once the kernel knows that the other end has closed.
 	hungUp bool
-	// waited is set once a Doorman has put off the handshake.
-	waited bool
+	// waited is how long a Doorman has put off the handshake.
+	waited time.Duration
 
 	expected int
 	early    map[int]pending
@@ -350,7 +350,7 @@ func (c *Conn) read(program Program, p pending) {
 
 // A Doorman is a Program that may keep a handshake waiting. It is asked again after each wait.
 type Doorman interface {
-	HandshakeWait(from netip.Addr, waited bool) time.Duration
+	HandshakeWait(from netip.Addr, waited time.Duration) time.Duration
 }
 
 func (c *Conn) putOff(program Program, hello pending) bool {
@@ -360,7 +360,7 @@ func (c *Conn) putOff(program Program, hello pending) bool {
 	}
 	h, wait := c.nic.host, doorman.HandshakeWait(c.Remote.Addr(), c.waited)
 	if wait > 0 {
-		c.waited = true
+		c.waited += wait
 		h.net.After(wait, func() { h.run(func(program Program) { c.read(program, hello) }) })
 	}
 	return wait > 0
