@@ -136,6 +136,7 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 	}
 	if s.Length == r.length() {
 		r.proveBars(l)
+		r.restAlone(l, s.Items)
 	}
 	held := r.shown(l)
 	// What a peer that is behind announces is pulled only once it has caught up, so it is told to.
@@ -145,19 +146,41 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		r.summarise(l, false)
 	}
 	// Orders and proofs never wait for a pull, which a stalling peer can delay.
+	if 0 < s.Length && s.Length < r.length() {
+		r.bill(from, costOfAnswer)
+	}
+	for _, m := range r.repairsFor(s) {
+		r.serve(from, r.formFor(l, s.Length, m), false)
+	}
+	return nil
+}
+
+// repairsFor returns the urgent messages that a summary's sender lacks. They are kept until the ledger changes,
+// since all of a hub's callers send the same summary after a large removal, and its answer takes a read for each key.
+func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
+	const mostKept = 8
+	h, id := r.holdings(), wire.Digest("holdings/1", summary{Length: s.Length, Items: s.Items, Reply: s.Reply})
+	if kept, is := h.repairs[id]; is {
+		return kept
+	}
 	var logged []chain.Order
 	if 0 < s.Length && s.Length < r.length() {
 		logged = r.ledger.LoggedOrders(s.Length)
-		r.bill(from, costOfAnswer)
 	}
 	for _, b := range r.urgentBeyond(s.Items, logged) {
 		if !s.Reply || among(s.Items, abridgedItem) { // it will ask for any list that it lacks
 			b = abridge(b)
 		}
 		b = abridgeFor(b, s.Items)
-		r.serve(from, r.formFor(l, s.Length, newOutgoing(KindUrgent, b.EncodeUrgent(), &b)), false)
+		messages = append(messages, newOutgoing(KindUrgent, b.EncodeUrgent(), &b))
 	}
-	return nil
+	if len(r.lists) > 0 && h.valid {
+		if h.repairs == nil || len(h.repairs) == mostKept {
+			h.repairs = map[wire.Hash][]*outgoing{}
+		}
+		h.repairs[id] = messages
+	}
+	return messages
 }
 
 // note records what a peer says that it holds.

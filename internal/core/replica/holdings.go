@@ -64,6 +64,8 @@ type holdings struct {
 	listing
 	// outcomes is the part that light devices follow.
 	outcomes listing
+	// repairs holds what some summaries were answered with: see repairsFor.
+	repairs map[wire.Hash][]*outgoing
 }
 
 type orderItems struct {

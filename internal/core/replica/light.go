@@ -149,6 +149,13 @@ func (r *Replica) rest() {
 	}
 }
 
+// restAlone spares a lone device the wait for a digest, if its hub's summary at the same length shows all that it has.
+func (r *Replica) restAlone(l *link, theirs []item) {
+	if r.offSite(l) && r.mayBeLight() && !exceeds(r.holdings().items, theirs) {
+		r.mode = isLight
+	}
+}
+
 // reviewInterest makes every other move, and tells the links.
 func (r *Replica) reviewInterest() {
 	if attended := r.isAttended(); attended != r.attended {

@@ -181,7 +181,7 @@ func TestALoneDeviceIsLightWhileItHasOneLink(t *testing.T) {
 	near, far, lone := m.start(gateway(1)), m.start(gateway(2)), m.start(laptop(3, 1))
 	lone.Survey(lone.time(), lease.Surroundings{Sources: []wire.Key{near.key, far.key}})
 	m.link(lone, near)
-	m.await("it is light", time.Minute, lone.Light)
+	m.await("it is light", 5*hop, lone.Light)
 	n := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
 	m.run(time.Second, nil)
 	near.take(records(m.org.Vote(n.Entry, m.org.Admins[0])))

@@ -146,6 +146,7 @@ func (r *Replica) Tick(now clock.Time) {
 		r.rest()
 		r.reviewLists()
 		r.reviewPacking(nil)
+		r.held.repairs = nil
 		r.forgive(now.Boot)
 	}
 	r.finish()
