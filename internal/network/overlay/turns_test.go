@@ -48,6 +48,17 @@ func TestLiarsInTheFirstTurnsCostOnlyThoseTurns(t *testing.T) {
 	w.wantBarred(w.byKey[far[liars].Key].sign(), time.Duration(liars)*timing.Turn+rtt/2+timing.Grain, all...)
 }
 
+func TestALastHubThatIsTheOnlyOneLeftRepeatsItsCopySoon(t *testing.T) {
+	w, all := roamers(t, 8, 1)
+	far := all[0].place.Far
+	for _, hub := range far[:len(far)-1] {
+		w.byKey[hub.Key].off = true
+	}
+	end := w.Now() + lastTurn + timing.Grain
+	w.drops = func(from, to *device, _ Send) bool { return from == all[0] || to == all[0] && w.Now() < end }
+	w.wantBarred(w.byKey[far[len(far)-1].Key].sign(), 750*time.Millisecond, all...)
+}
+
 // Release 66a9f5b0 takes any bit of the third byte of an answer for Full.
 func TestOnlyAnAskGivesATurn(t *testing.T) {
 	turn := datagram.Turn{Index: 2, Last: 3, Far: true}

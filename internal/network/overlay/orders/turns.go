@@ -68,14 +68,17 @@ func (t *Turns) Take(p *peers.Peer, turn datagram.Turn) {
 }
 
 // checkAfter is how long after an order a follower is checked, and so sent another copy, unless it has shown by then that it holds
-// the order. That is when the turns have come round to this device once more. A far one could show nothing in time, so it is not waited for.
+// the order. That is a second round of turns, at twice the pace: a follower that needs it has lost copies, or has dead hubs.
+// It has the least time and a round trip to show that. A far one could show nothing in time, so it is not waited for.
 func (t *Turns) checkAfter(p *peers.Peer, o *order, least time.Duration) time.Duration {
 	turn := t.given.Read(p.Slot)
-	round := time.Duration(turn.Index+turn.Last+1) * timing.Turn
+	first := time.Duration(turn.Index) * timing.Turn
+	second := time.Duration(turn.Last+1)*timing.Turn + first/2
 	if turn.Far {
-		return max(least, round)
+		return max(second, first+least)
 	}
-	return max(least, round*time.Duration(o.waves)) + time.Duration(p.RTT)
+	waves := time.Duration(o.waves)
+	return max(second*waves, first*waves+least+time.Duration(p.RTT))
 }
 
 // putOff returns those of some peers that get a new order at once, and keeps the rest for their turns.
