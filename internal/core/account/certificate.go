@@ -52,11 +52,18 @@ func Decisions(disk store.Reader) func(wire.Key) (Decision, error) {
 	}
 }
 
+// A certificate against over longList keys stands for them all, which spares a read for each.
+const longList = 128
+
 // Certificates returns what to send a device that lacks an entry whose votes make an order: the certificates
 // that decided its removals, and then the votes' own, unless those add neither a key nor a signer.
 func Certificates(disk store.Reader, voted chain.Order) (all []chain.RemovalCertificate, _ error) {
 	read, sent, needless := Decisions(disk), map[wire.Hash]bool{}, true
 	for _, key := range voted.Keys {
+		covers := func(c chain.RemovalCertificate) bool { return c.Removes(key) && len(c[0].Keys) > longList }
+		if slices.ContainsFunc(all, covers) {
+			continue
+		}
 		d, err := read(key)
 		if err != nil {
 			return nil, err
