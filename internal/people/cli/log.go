@@ -68,7 +68,7 @@ would have to skip an entry, and waits while the daemon restarts.`,
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if follow {
-			return a.onDaemon(show)(cmd, args)
+			return serve(a.awaitedDaemon, show)(cmd, args)
 		}
 		return a.onDevice(show)(cmd, args)
 	}

@@ -2,10 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/audit"
 )
+
+// awaitedDaemon is dial for a daemon that may have yet to start, as at boot.
+func (a *app) awaitedDaemon() (api.Service, error) {
+	svc, err := a.dial()
+	if errors.Is(err, api.ErrNotRunning) {
+		return api.At(a.state), nil
+	}
+	return svc, err
+}
 
 // followLog starts where a query without --follow would.
 func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, exact bool) error {
