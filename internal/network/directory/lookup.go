@@ -162,10 +162,15 @@ func (d *Directory) ReceiveLookup(from wire.Key, body []byte) error {
 
 // held returns a member's record, which may be this device's, or nil.
 func (d *Directory) held(key wire.Key) *record {
-	switch {
-	case !d.view.Known(key):
+	if !d.view.Known(key) {
 		return nil
-	case key == d.cfg.Key:
+	}
+	return d.recordOf(key)
+}
+
+// recordOf is held for any key.
+func (d *Directory) recordOf(key wire.Key) *record {
+	if key == d.cfg.Key {
 		return d.own.record
 	}
 	return d.get(key).record

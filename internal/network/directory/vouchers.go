@@ -35,6 +35,9 @@ func (d *Directory) flushNews() {
 	if d.isHub() {
 		linked = AppendNew(linked, d.links.Sources...)
 	}
+	if !slices.ContainsFunc(d.news, func(n news) bool { return n.ofHub }) { // then it is for none of a hub's thousands of callers
+		linked = lists.Filter(linked, d.Open)
+	}
 	for _, to := range lists.Filter(linked, d.view.Known) {
 		var list []record
 		hub := d.vouches(to) && d.Open(to)
@@ -110,37 +113,41 @@ func (d *Directory) compareSoon() {
 	d.refresh = timing.Backoff{At: min(d.refresh.At, d.refresh.At-d.refresh.Gap+timing.PublishFirst)}
 }
 
-// beyond returns the vouchers' records that a comparison calls for.
+// beyond returns the vouchers' records that a comparison calls for. Each caller sends several, and as a rule there is none.
 func (d *Directory) beyond(c *comparison) (list []record) {
 	theirs := make(map[packet.ID]uint64, len(c.Held))
 	for _, e := range c.Held {
 		theirs[e.ID] = e.Seq
 	}
-	for _, key := range slices.Concat(d.askedFor(c), d.allPassedOver()) {
-		seq, named := theirs[packet.IDOf(key)]
-		r := d.held(key)
-		if r == nil || r.Seq <= seq {
-			continue
+	lacked := func(key wire.Key) bool {
+		r := d.recordOf(key)
+		if r == nil {
+			return false
 		}
-		if concerned := c.All || r.Open; named || concerned && d.isNews(r) {
+		seq, named := theirs[packet.IDOf(key)]
+		concerned := c.All || r.Open
+		return r.Seq > seq && (named || concerned && d.isNews(r))
+	}
+	vouchers := lists.Filter(lists.SortedSet(lists.Filter(d.askedFor(c), lacked)), d.view.Roster.Authority().IsVoucher)
+	for _, key := range slices.Concat(vouchers, lists.Filter(d.allPassedOver(), lacked)) {
+		if r := d.held(key); r != nil {
 			list = append(list, *r)
 		}
 	}
 	return list
 }
 
-// askedFor lists, in key order, the vouchers that a comparison concerns: all, or the hubs and those that its sender takes for hubs.
+// askedFor lists the keys that a comparison concerns: all the vouchers, or the hubs and those that its sender takes for hubs.
 func (d *Directory) askedFor(c *comparison) []wire.Key {
 	vouchers := d.view.Roster.Authority().Vouchers
 	if c.All || d.Outdated() {
 		return vouchers
 	}
-	keys := append(slices.Clone(d.Reachable()), d.cfg.Key)
+	keys := []wire.Key{d.cfg.Key}
 	for _, e := range c.Held {
 		if i, ok := slices.BinarySearchFunc(vouchers, e.ID, func(key wire.Key, id packet.ID) int { return cmp.Compare(packet.IDOf(key), id) }); ok {
 			keys = append(keys, vouchers[i])
 		}
 	}
-	slices.SortFunc(keys, wire.Key.Compare)
-	return lists.Filter(slices.Compact(keys), d.view.Roster.Authority().IsVoucher)
+	return append(keys, d.Reachable()...)
 }
