@@ -150,6 +150,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [swarm](swarm.md) | How can 32 cores play real hubs among 100,000 devices, and what do today's hubs cost? |
 | [judging-in-place](judging-in-place.md) | How is a run of 100,000 judged when no machine can hold its record? |
+| [timing-a-large-run](timing-a-large-run.md) | How does one run of 100,000 say where its time went, and what did the lab itself cost? |
 | [independent-check](independent-check.md) | Do the promises hold on TUN behind real NAT, and are the tests that their authors changed still strict? |
 | [loosened-checks](loosened-checks.md) | Which eased checks are still weaker than their promise, and which limits are really bugs? |
 | [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |

@@ -22,7 +22,7 @@ were 4 MiB, since a link has three goroutines, and half-used spans 3. The excess
 Now a voucher looks every 3 s at how much it has allocated. Once a burst is over it collects, returns the free pages, and unmaps the database's.
 The second part is worth less than it shows. Those pages were clean, so the kernel could always have taken them, and they stay in its cache.
 
-Other devices don't do this. They meet the target, and pages that were given back must be faulted in again during the next removal.
+Other devices did not do this at first, since pages that were given back must be faulted in again during the next removal. They now do [after a large burst](timing-a-large-run.md).
 
 ## At 1,000 members
 
