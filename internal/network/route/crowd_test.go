@@ -114,3 +114,27 @@ func TestALaptopThatIsCutFromACrowdedServerFindsARelay(t *testing.T) {
 		t.Logf("among %d it took %v", size, w.Now()-cut)
 	}
 }
+
+// Its session ended while the gateway was down, so it sends only a handshake, and that only in its turn.
+func TestALaptopsLastHandshakeReachesACrowdedGatewayAsItReturns(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, []simnet.Uplink{public}, append([]spec{{0, true}}, make([]spec, 121)...))
+	gateway, laptop := w.devices[0], w.devices[1]
+	w.crowd(gateway, w.devices[2:])
+	for range 3 {
+		laptop.send(gateway, packet.Handshakes, nil)
+		w.wait(time.Second)
+	}
+	gateway.host.Stop()
+	for _, body := range []string{"first", "second", "third", "last"} {
+		w.wait(10 * time.Second)
+		laptop.send(gateway, packet.Handshakes, []byte(body))
+	}
+	w.wait(9 * time.Second)
+	gateway.Node = route.New(gateway.cfg, w.Now())
+	gateway.host.Start(program{gateway})
+	program{gateway}.Moved()
+	if w.wait(time.Second); gateway.inbox["last"] != laptop.key {
+		t.Error("it waits for the next turn")
+	}
+}

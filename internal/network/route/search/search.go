@@ -143,7 +143,7 @@ func (r *Searcher) Tend(p *peers.Peer) {
 	}
 	switch s := r.search(p); {
 	case s == nil:
-	case r.ev.View.IsBarred(p.Key), r.ev.Now-p.UsedAt > timing.Persist && s.rounds > 0:
+	case r.ev.View.IsBarred(p.Key), r.ev.Now-p.UsedAt > timing.Persist+r.needs.Crowd.Turn(p) && s.rounds > 0: // a crowded neighbour is sent a handshake only in its turn
 		r.end(p)
 		r.needs.Held.Drop(p)
 		r.peers.Touch(p)

@@ -35,6 +35,14 @@ type held struct {
 	lease *view.View
 }
 
+// keptFor lets a handshake outlast the longest pause before its repeat.
+func (h *held) keptFor() time.Duration {
+	if h.packet.Channel == packet.Handshakes {
+		return timing.Idle / 2
+	}
+	return timing.Persist
+}
+
 // NewHeld returns a store of none. leased reports whether a view's lease holds now, and may be nil.
 func NewHeld(s *Sender, leased func(*view.View) bool) *Held {
 	if leased == nil {
@@ -72,7 +80,7 @@ func (h *Held) TryHandshake(p *peers.Peer, paths []peers.Path) {
 func (h *Held) Release(p *peers.Peer, all bool) {
 	for _, each := range h.take(p) {
 		switch {
-		case each.lease != nil && !h.leased(each.lease), !h.ev.Within(timing.Persist, each.at):
+		case each.lease != nil && !h.leased(each.lease), !h.ev.Within(each.keptFor(), each.at):
 		case all, each.left != p.Path && !slices.Contains(each.tried, p.Path):
 			h.sender.On(p, p.Path, each.packet)
 		}
