@@ -130,7 +130,8 @@ func TestALaptopsLastHandshakeReachesACrowdedGatewayAsItReturns(t *testing.T) {
 		w.wait(10 * time.Second)
 		laptop.send(gateway, packet.Handshakes, []byte(body))
 	}
-	w.wait(9 * time.Second)
+	w.wait(11 * time.Second)
+	program{laptop}.Wake()
 	gateway.Node = route.New(gateway.cfg, w.Now())
 	gateway.host.Start(program{gateway})
 	program{gateway}.Moved()

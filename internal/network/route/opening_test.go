@@ -97,19 +97,17 @@ func TestTwoOpenDevicesNeedNoRelayToMeet(t *testing.T) {
 func TestANewTunnelsHandshakeLeavesWithItsFirstProbeAndOnlyOnce(t *testing.T) {
 	eachSeed(t, []simnet.Uplink{public, hard, public}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
 		hub, laptop, server := w.devices[0], w.devices[1], w.devices[2]
-		w.link(laptop, hub)
 		w.link(server, hub)
 		w.wait(10 * time.Second)
-		laptop.deaf = func(_ route.Hop, pkt packet.Packet) bool {
-			return pkt.Channel == packet.Probes && pkt.From == server.key
-		}
+		w.link(laptop, hub)
+		laptop.sent = nil
 		laptop.send(server, packet.Handshakes, []byte("hello"))
-		if w.wait(5 * hop); server.inbox["hello"] != laptop.key {
-			t.Fatal("it waited for an answer to its probes")
+		w.until("it arrives", func() bool { return server.inbox["hello"] == laptop.key })
+		if kind := laptop.routeTo(server).Kind; kind != route.None {
+			t.Errorf("it waited for a %v route", kind)
 		}
-		laptop.sent, laptop.deaf = nil, nil
-		if w.wait(time.Second); laptop.routeTo(server).Kind != route.Direct || laptop.count(packet.Handshakes) > 0 {
-			t.Errorf("its route is %v, and it sent %d more", laptop.routeTo(server).Kind, laptop.count(packet.Handshakes))
+		if w.wait(time.Second); laptop.routeTo(server).Kind != route.Direct || laptop.count(packet.Handshakes) != 1 {
+			t.Errorf("its route is %v, and it sent %d copies", laptop.routeTo(server).Kind, laptop.count(packet.Handshakes))
 		}
 	})
 }
