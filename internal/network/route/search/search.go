@@ -163,10 +163,10 @@ func (r *Searcher) Asked(p *peers.Peer, by peers.Path) (answer bool) {
 	return !r.ev.Within(min(p.Took, timing.MinTimeout), t.probedAt)
 }
 
-// leavesItToPeer puts off a round while a crowded peer is asking. That repeats its question if it must, and knows how long its queue is.
-// Anyone can forge the question, so it holds up only a young search.
+// leavesItToPeer puts off a round after a crowded peer has asked. That repeats its question if it must, and then invites a handshake,
+// and it knows how long its queues are. Anyone can forge the question, so it holds up only a young search.
 func (r *Searcher) leavesItToPeer(p *peers.Peer, s *search) bool {
-	until := min(r.tunnels.Read(p.Slot).askedAt+r.needs.Crowd.FarTurn(p), s.began+2*timing.FarTurn)
+	until := min(r.tunnels.Read(p.Slot).askedAt+timing.Early, s.began+2*timing.FarTurn)
 	return !r.ev.Due(until)
 }
 
@@ -260,7 +260,7 @@ func (r *Searcher) Found(p *peers.Peer, same bool) {
 	retried := r.Unreached(p) && !wasLate
 	if t := r.tunnels.Find(p.Slot); t != nil {
 		checked := same && r.roundsMade(p) == 1
-		*t = tunnel{oneWay: t.oneWay || checked, acks: r.acksAfterSearch(p, t)}
+		*t = tunnel{oneWay: t.oneWay || checked, acks: r.acksAfterSearch(p, t), askedAt: t.askedAt}
 	}
 	p.Lost = false
 	r.needs.Lookups.Restart(p)
