@@ -20,7 +20,7 @@ const maxUnknown, unknownBatch, sampleSize = 4096, 32, 48
 
 type callers struct {
 	handler atomic.Pointer[func(wire.Key)]
-	// exchanges has a place for each core on which a pair's key may be derived. One core is left for removal orders.
+	// exchanges has a place for each core on which a pair's key may be derived. It may be nil.
 	exchanges chan struct{}
 
 	mu sync.Mutex
@@ -31,7 +31,13 @@ type callers struct {
 // HandleCallers sets what is told of a member that has proved its address, after it sent a tunnel's data from there. It must not block.
 func (m *Mux) HandleCallers(f func(wire.Key)) { m.callers.handler.Store(&f) }
 
-func newExchanges() chan struct{} { return make(chan struct{}, runtime.GOMAXPROCS(0)-1) }
+// shareCores prepares for that, if there are more cores than one reader and the removals need.
+func (m *Mux) shareCores() {
+	if cores := runtime.GOMAXPROCS(0); cores > 2 {
+		m.callers.exchanges = make(chan struct{}, cores-1)
+		m.backlog.arrivals, m.backlog.departures = make(chan nodeEvent, backlogRoom), make(chan nodeEvent, backlogRoom)
+	}
+}
 
 // aside runs work on a goroutine for which Close waits.
 func (m *Mux) aside(work func()) {
@@ -45,7 +51,7 @@ func (m *Mux) aside(work func()) {
 // openAside takes a sealed message from a member whose pair's key has yet to be derived, unless there is no other core for that.
 func (m *Mux) openAside(pkt *packet.Packet, data []byte, from route.Hop) bool {
 	cores := m.callers.exchanges
-	if cap(cores) < 2 || pkt.Lane() == packet.OrderLane || m.keys.pairs.get(pkt.From) != nil || !m.config.View().Known(pkt.From) {
+	if cores == nil || pkt.Lane() == packet.OrderLane || m.keys.pairs.get(pkt.From) != nil || !m.config.View().Known(pkt.From) {
 		return false
 	}
 	own := packet.Parse(bytes.Clone(data), nil)

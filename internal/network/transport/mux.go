@@ -46,6 +46,7 @@ type Mux struct {
 	recent   recent
 	notices  notices
 	callers  callers
+	backlog  backlog
 	counts   counters
 	// unsaved is the cache that is next to be written. saving is held while one is.
 	unsaved atomic.Pointer[[]byte]
@@ -88,7 +89,8 @@ func Open(config Config) (*Mux, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(queuePatience), newPacketConn(m), config.Key.Exchange(), nil
 	m.removals.Asks, m.repairs.serial = true, rand.Uint32()
-	m.relay.waiting.patience, m.callers.exchanges = queuePatience, newExchanges()
+	m.relay.waiting.patience = queuePatience
+	m.shareCores()
 	m.links.Store(new(route.Links))
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
@@ -232,6 +234,7 @@ func (m *Mux) Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 }
 
 // Send is route.Node's. It never blocks, and on a known route the message leaves before it returns.
+// Only a handshake may leave later, so its body must not change.
 func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
 	m.stepToSend(channel, body, func(now time.Duration) { m.node.Send(now, to, channel, body) })
 }

@@ -99,7 +99,7 @@ func (m *Mux) take(pkt packet.Packet, from route.Hop) {
 	}
 	show := func(now time.Duration) { m.node.Receive(now, from, pkt) }
 	if pkt.Type != packet.Message || !pkt.IsRemoval() || !m.config.View().Known(pkt.From) {
-		m.stepFor(&pkt, show)
+		m.stepToReceive(&pkt, show)
 		return
 	}
 	m.deliver(&pkt)

@@ -43,7 +43,3 @@ func (m *Mux) stepFor(pkt *packet.Packet, event func(now time.Duration)) {
 		m.stepIn(int(pkt.Lane()), event)
 	}
 }
-
-func (m *Mux) stepToSend(channel packet.Channel, body []byte, event func(now time.Duration)) {
-	m.stepFor(&packet.Packet{Type: packet.Message, Channel: channel, Body: body}, event)
-}
