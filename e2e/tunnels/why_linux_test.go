@@ -89,6 +89,25 @@ func TestWhyNamesTheMachineWhoseFirewallIsInTheWay(t *testing.T) {
 	}
 }
 
+func TestASupportDeviceTellsADeadServiceFromABlockedOne(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	archive, laptop := m.Join("archive", "clinic"), m.Join("laptop", "clinic")
+	m.Change("edit", "gateway", "--tag", "qmesh-support")
+	position := m.Gateway.Status().Position
+	laptop.Await("the tag", func(s api.Status) bool { return s.Position >= position })
+	archive.Echo(":104")
+	rig.MustEcho(t, laptop.Host, "tcp", archive.Addr+":104", 100)
+	wantWhy(t, m.Gateway, "laptop archive:104", api.ReachSeen, "accepted a connection")
+	wantWhy(t, m.Gateway, "laptop archive:105", api.ReachClosed, "nothing listens")
+	undo := rig.Firewall(archive.Host, "input", "tcp dport 104 drop")
+	wantWhy(t, m.Gateway, "laptop archive:104", api.ReachBlocked, "its firewall stops tcp/104")
+	undo()
+	rig.Firewall(laptop.Host, "output", "tcp dport 104 drop")
+	wantWhy(t, m.Gateway, "laptop archive:104", api.ReachBlocked, "laptop's own firewall")
+}
+
 func TestALapseIsExplainedToEveryone(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft", "setpriv")
