@@ -57,6 +57,10 @@ Letting any unshared code clear a key would let a thief who is in issue itself o
 
 The same script found that a removed device's codes worked until the next sweep, up to 2 s later. A hub now sweeps before it answers.
 
+**What the random roll-outs found.** Three of 400 seeds failed at first, for two reasons.
+A hub passed on a waiting device's slip and not its rival's, so the slip seemed to be alone once that hub had died. It now passes on both.
+And with doubling pauses a question had five tries, so at 10% loss an honest hub was sometimes given up. It now has at least twelve.
+
 ## What the other admins check
 
 A prompt cannot show 1,000 keys, and nobody could compare them with anything. So each admin runs the same command on the inventory. It builds the waiting change again from the rows that it names, and signs only if the two are the same.

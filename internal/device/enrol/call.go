@@ -17,10 +17,10 @@ import (
 const (
 	// window is how many questions are on their way to one hub.
 	window = 8
-	// A question is repeated after firstRetry, and then less often.
-	firstRetry, lastRetry = 250 * time.Millisecond, 2 * time.Second
+	// A question is repeated after twice the last answer's delay and soonestRetry, but leastTries times before a hub is given up.
+	soonestRetry, leastTries = 250 * time.Millisecond, 12
 	// A hub that never answers is given up after firstPatience, since it may be of an earlier release, and any other after patience.
-	firstPatience, patience = 4 * time.Second, 10 * time.Second
+	firstPatience, patience = 4 * time.Second, 15 * time.Second
 )
 
 var (
@@ -75,7 +75,7 @@ func (l *line) ask(ctx context.Context, q question, tries int, patience time.Dur
 	answers, end := l.calls.open(callID{l.hub, q.ID})
 	defer end()
 	body, began, deadline := wire.Encode(message{Question: &q}), time.Now(), time.After(patience)
-	pause := min(firstRetry+2*time.Duration(l.delay.Load()), patience/4)
+	pause := min(soonestRetry+2*time.Duration(l.delay.Load()), patience/leastTries)
 	for try := range tries {
 		if try%2 == 0 || l.hub == l.cfg.View().Self {
 			l.send(l.hub, body)
@@ -89,7 +89,6 @@ func (l *line) ask(ctx context.Context, q question, tries int, patience time.Dur
 			}
 			return a, nil
 		case <-time.After(pause):
-			pause = max(pause, min(2*pause, lastRetry))
 		case <-deadline:
 			return nil, errSilent
 		case <-ctx.Done():
@@ -162,7 +161,7 @@ func (s survey[Item]) cover(ctx context.Context, l *line, some []Item) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	tries := 2
+	tries := 3
 	if len(some) <= fitsOnePacket {
 		tries = untilAnswered
 	}

@@ -136,11 +136,14 @@ func (k *keeper) serveDeposits() {
 	}
 }
 
+// passOn sends a slip together with any rival, so that it never seems to be alone once this hub has died.
 func (k *keeper) passOn(d *deposit) {
-	v := k.cfg.View()
+	v, slips := k.cfg.View(), look(k.shelf, func(b *box) []Slip { return b.slips[d.Slip.Ticket()] })
 	for _, hub := range d.Also[:min(len(d.Also), maxAlso)] {
-		if v.IsVoucher(hub) && hub != v.Self {
-			k.sendInTurn(hub, message{Deposit: &deposit{Slip: d.Slip}})
+		for _, s := range slips {
+			if v.IsVoucher(hub) && hub != v.Self {
+				k.sendInTurn(hub, message{Deposit: &deposit{Slip: s}})
+			}
 		}
 	}
 }

@@ -91,7 +91,9 @@ func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) er
 		return err
 	}
 	in, err := a.readCoded(csv, l.Scope().Log)
-	if err != nil {
+	if problem, ok := errors.AsType[inventory.Problem](err); ok {
+		return withNext(fmt.Errorf("%s: %w", csv, problem), "no code was written, so correct the file and run this again")
+	} else if err != nil {
 		return err
 	}
 	fresh, tickets := map[int]string{}, []enrol.Ticket{}
