@@ -74,3 +74,14 @@ A code lasts 30 days from the last `invite`, by the vouchers' date. A rerun keep
 The codes go into the inventory itself, since a second file would drift from the first. Only the changed rows are written again, in the file's own encoding.
 
 The hubs enforce the lifetime, so one liar can stretch it for a code that has leaked. Requiring M hubs to know a code would stop that, and would also stop a roll-out in which one hub was upgraded first. I kept the union.
+
+## What it costs
+
+[Performance](../docs/reference/performance.md#admins-commands) has the table. At 10,000 rows an admin's command takes 4 s on two cores that also run the hubs.
+By arithmetic, about half of that is 20,000 signatures, verified once by the daemon and once by the tool, which does not trust it.
+
+The slow step is the one that codes do not touch. After the fifth approval, each new device fetches and opens the entry that added them all. With 700 daemons in one process that took 37 s, and with 1,250 it took 79 s, with both cores full.
+One run of 1,000 took 156 s, beside another test on the same cores. Real devices each bring a processor of their own.
+
+1,250 waiting daemons cost each hub 3.5% of a core. Past 1,024 a hub drops its oldest stranger's link, and each dropped device dials again within 30 s.
+By arithmetic 7,000 waiting daemons could cost a hub 230 handshakes a second. That was so before codes, and I have not measured it. The cure is for a waiting device to dial only once a check shows that the hub knows it.
