@@ -42,7 +42,7 @@ The report now says so in those words, and the daemon logs that reader's stack.
 
 The times of judging are single runs on invented records, on four shared cores. A slow machine now reads fewer databases than its 100, but no fewer than it has cores.
 
-**Weighing machines by their speed was not built.** Hosts took up to 45% of some machines' cores during the removals. Of the ten worst, five had lost under 8% while the run was set up, so a probe would have missed them.
+**Weighing machines by their speed was not built.** Hosts took up to 45% of some machines' cores during the removals. Of the ten worst, four had lost under 8% while the run was set up, so a probe would have missed them.
 The report gives each cut-off again without the devices of starved machines instead. The verdicts still count every device.
 
 The worst machine had also given seven cores to a hub and its servers, and ran 45 daemons, the lab and the kernel's networking on the eighth. Such a machine now takes no other site.

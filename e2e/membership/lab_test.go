@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -62,6 +63,21 @@ func TestLabMeasuresTheCutOffBesideTheFloor(t *testing.T) {
 	}
 	if len(report.Problems(check.CutOff)) > 0 || report.Measured() != 2 || len(report.Floor) != 2 || slices.Min(report.Floor) <= 0 {
 		t.Error(report)
+	}
+}
+
+func TestLabReportsOnAMeshThatCannotFinishStarting(t *testing.T) {
+	t.Parallel()
+	_, report, err := lab.Run(t.Context(), labPlan(t, `
+cold_start: true
+sites: [{name: clinic, devices: 3}]
+devices: [{on: clinic-gateway, off: true}]
+duration: 1s`), lab.Options{Dir: t.TempDir(), StartWithin: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if problems := report.Problems(); report.Start.Unleased != 2 || len(problems) != 1 || !strings.Contains(problems[0], "did not start within 1s") {
+		t.Errorf("%d devices had no lease, and the problems are %q", report.Start.Unleased, problems)
 	}
 }
 
@@ -133,6 +149,9 @@ duration: 22s`
 	}
 	if last := report.Removals[len(report.Removals)-1]; len(last.Each) < 22 || last.Unfinished > 0 {
 		t.Errorf("the last removal reached %d devices: %+v", len(last.Each), last)
+	}
+	if text := report.Breakdown(); !strings.Contains(text, " by signing") || !strings.Contains(text, " by datagram from a hub") {
+		t.Errorf("the report does not say how the orders travelled:\n%s", text)
 	}
 }
 
