@@ -85,3 +85,38 @@ So the same queue now runs at every hub, at the rate that it was told, and holds
 
 An earlier prototype paced at the declared rate and made wide hubs worse, since a hub may be far wider than it was told. This one speeds up so as to drain within a second, so it only spreads bursts.
 In a swarm of 942 devices on four hubs of 10 Mbit/s, the last lease came 3.6 s after the start, where it had taken 7.6 s. The cut-offs did not change. That is one run each.
+
+## A hub that returns from a partition
+
+Seed 833493 has 140 sites, and only two hubs on port 443. Both have 256 kbit/s, and return from a partition that hid three orders. With the queue above, two draws of two still had [a late removal](bugs/removal-is-late-after-a-wide-partition.md).
+For 20 s after the heal, one of those hubs was offered 85 kB a second, where 32 fit.
+
+| kB a second | from whom |
+|---|---|
+| 33 | links of callers that knew of the budget. Each sent the hub the orders and entries that it lacked |
+| 20 | dials by devices whose UDP works. The other hubs named this one as silent, so they looked for it |
+| 13 | checks |
+| 10 | records |
+
+A run takes over a minute, so each row has few draws. Each adds to the one above, but for the last two.
+
+| | draws in time | their longest waits |
+|---|---|---|
+| callers' writes wait for their share | 0 of 1 | |
+| and so do the links' repeats, which are dropped | 1 of 1 | 27.6 s |
+| and checks are repeated every 2 s, records keep to their third, and small sites knock in place of dialling | 3 of 3 | 23.7 to 26.1 s |
+| links are spared only by callers that have another hub; no slower checks, and no knocks | 1 of 3 | 28.7 s |
+| **as the third row, with no knocks** (shipped) | 5 of 6 | 25.0 to 27.3 s |
+
+**Wrong guess:** that a caller with no other hub must be let send. Those are just the sites with no UDP, and their links' data then stood ahead of their own checks on the connection.
+[The knocks](../experiments/thin-hubs/knocks-at-small-sites.patch) cut the dials by a tenth, and would have added a timeout to a bound.
+
+The price is that entries rise more slowly to a hub with 32 kB a second or less. Three entries among 46 sites with leases of 2 minutes took 50 to 57 s in four draws, and 40 to 52 s at 518ad1ca in six.
+On 170 real daemons, `scenarios/reach/thin-hubs.yaml` passed twice, with a worst cut-off of 5.3 s before this step and 6.9 s after it. Half the devices took 1.5 and 3.6 s for the first order.
+
+## What was not built
+
+The aim was also one budget for a hub's processor, in place of the count of callers and the wait for handshakes. Both of those remain.
+
+I tried a budget whenever a hub's quickest answer took over 1 s, on nine simulated meshes whose hubs are a hundred times too slow. Five missed `leased` with it and without it, and those that missed `cut-off` fell from four to two.
+The simulator is a poor judge of that. Its hosts read one queue in order, where the daemon reads a queue for each lane and drops what is late. So it did not ship.

@@ -7,5 +7,6 @@
   2. **Until 13 s that connection carried the hub's three orders down,** with TCP's repeats under loss, and no answer came behind them. The site's next check left at 15 s, at the pace of a search, and was never answered.
   3. **At 22 s a new connection brought an answer, and the site sent four orders,** since it could not tell which one the hub lacked. The hub's downlink was full too, and the hub had the order only at about 33 s.
 - **Fix.** A device remembers which orders came from below, until a hub that is not lost is seen to hold them. It sends those on each new connection to a hub, and trades them even to one that has barred more keys. In that seed the order now leaves at 3.3 s. The overloaded hub had it at 18 s, in place of 33.
-- **Still open.** The seed still has a late removal, now on the way down. Another site that passes only TCP 443 got an order from the same two overloaded hubs after 30.7 s. Of three versions of the code, one had none late. [Their downlinks are full](../thin-hubs.md#a-seed-that-passes-by-luck), so handshakes and TCP's repeats are lost.
-- **Tests.** `TestAnOrderThatNoHubHoldsGoesFirstOnANewConnection` in `internal/network/overlay`, and `TestKnownIssueARemovalIsLateAfterAWidePartitionHealsOverThinUplinks` in `internal/proof/sim/reach` for the rest.
+- **Then.** The seed still had a late removal, on the way down. Another site that passes only TCP 443 got an order from the same two hubs after 30.7 s. Their downlinks were offered three times what they carry, and [callers now send them less](../one-queue.md#a-hub-that-returns-from-a-partition).
+- **Still open.** One draw in six is late, and the others take 25 to 27 s. The test that required a late removal is gone, since any change of packets now decides it by chance.
+- **Tests.** `TestAnOrderThatNoHubHoldsGoesFirstOnANewConnection` in `internal/network/overlay`, and `TestACallerKeepsItsLinkToAThinHubToItsShare` in `internal/network/route`.

@@ -10,3 +10,4 @@
 - **Fix.** A congested hub [keeps a handshake waiting](late-hubs-are-buried-in-handshakes.md) if its address already has a connection, so each site gets its first one sooner.
 - **Test.** `TestACongestedHubMakesOneHandshakeForEachSiteFirst` in `internal/network/route`.
 - **Still open.** None of 16 runs now misses the simulator's 27 s, where 1 of 12 did, which is too few to be sure. The slowest took 25 s. Three miss its 6.6 s for a busy device.
+- **With [one queue](../one-queue.md),** the mean of each draw's longest wait fell from 15.5 s to about 11. The slowest still take over 20 s, and about one draw in 100 passed 27 s while that was being built.

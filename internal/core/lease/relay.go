@@ -132,9 +132,9 @@ func (rl *relay) flights() []*flight {
 	return append(slices.Clip(rl.overtaken), rl.flight)
 }
 
-// flying returns the flight with a root, or nil.
+// flying returns the flight with a root, or nil. If two carry the same nonces it is the newer, or that one would never land.
 func (rl *relay) flying(root Nonce) *flight {
-	for _, f := range rl.flights() {
+	for _, f := range slices.Backward(rl.flights()) {
 		if f.request.Nonce == root {
 			return f
 		}

@@ -33,7 +33,7 @@ func (meteredConn) SetReadBuffer(int) error  { return nil }
 func (meteredConn) SetWriteBuffer(int) error { return nil }
 
 func (m *Mesh) mayWrite(to wire.Key, bytes int) bool {
-	if !m.cfg.Port.MayWrite(to) {
+	if !m.cfg.Port.MayWrite(to, bytes) {
 		return false
 	}
 	m.mu.Lock()

@@ -48,7 +48,7 @@ type Port interface {
 	HandleConnected(f func(peer wire.Key))
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
-	MayWrite(to wire.Key) bool
+	MayWrite(to wire.Key, bytes int) bool
 	SetLinks(directory.Links)
 	Surroundings() overlay.Surroundings
 	Partners() []wire.Key

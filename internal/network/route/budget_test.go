@@ -80,7 +80,7 @@ func TestACongestedHubsLinksWaitForOrdersAndNotForVotes(t *testing.T) {
 			clear(gateway.missed)
 			hub.send(gateway, channel, body)
 			hub.send(gateway, channel, body)
-			if hub.At(w.Now()).MayWrite(gateway.key) {
+			if hub.At(w.Now()).MayWrite(gateway.key, 1000) {
 				writes++
 				hub.SendPacket(w.Now(), gateway.key, packet.Packet{Type: packet.Link, Body: append([]byte{packet.LinkBits}, make([]byte, 1000)...)})
 			}
@@ -93,6 +93,26 @@ func TestACongestedHubsLinksWaitForOrdersAndNotForVotes(t *testing.T) {
 	}
 	if n := writesBeside(packet.Urgent, append([]byte{packet.OrderKind}, make([]byte, 900)...)); n > 1 {
 		t.Errorf("it wrote %d kB beside orders that fill the budget", n)
+	}
+}
+
+func TestACallerKeepsItsLinkToAThinHubToItsShare(t *testing.T) {
+	w := newWorld(t, 0, []simnet.Uplink{public, easy}, []spec{{0, true}, {1, true}})
+	hub, gateway := w.devices[0], w.devices[1]
+	w.link(gateway, hub)
+	for _, c := range []struct{ budget, bytes, least, most int }{{64_000, 1000, 100, 100}, {8000, 1000, 0, 2}, {8000, 100, 100, 100}} {
+		gateway.setBudget(hub, c.budget)
+		var writes, packets int
+		for range 100 {
+			if gateway.At(w.Now()).MayWrite(hub.key, c.bytes) {
+				writes++
+			}
+			gateway.SendPacket(w.Now(), hub.key, packet.Packet{Type: packet.Link, Body: append([]byte{packet.LinkBits}, make([]byte, c.bytes)...)})
+			packets += len(lists.Filter(gateway.Flush().Sends, func(s route.Send) bool { return s.Packet.Type == packet.Link }))
+		}
+		if min(writes, packets) < c.least || max(writes, packets) > c.most {
+			t.Errorf("%+v: it made %d of 100 writes, and sent %d packets", c, writes, packets)
+		}
 	}
 }
 

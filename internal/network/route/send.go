@@ -158,5 +158,5 @@ func (n *Node) Hail(now, since time.Duration, endpoint string, addrs []netip.Add
 	return wire.Key{}, nil
 }
 
-// MayWrite reports whether this device's queue has room for a write on the link to a peer. If not, ask again after timing.Settle.
-func (n *Node) MayWrite(to wire.Key) bool { return n.budgets.MayWrite(to) }
+// MayWrite reports whether the budgets have room for a write on the link to a peer. If not, ask again after timing.Settle.
+func (n *Node) MayWrite(to wire.Key, bytes int) bool { return n.budgets.MayWrite(to, bytes) }

@@ -26,12 +26,12 @@ func (a Addr) String() string { return wire.Key(a).String() }
 // proof: check it against the key in the TLS handshake. Closing it leaves the Mux open.
 func (m *Mux) PacketConn() net.PacketConn { return m.quic }
 
-// MayWrite reports whether a congested hub has room for a write on the link to a peer.
-func (m *Mux) MayWrite(to wire.Key) bool {
-	if m.links.Load().Budgets[m.key] == 0 {
+// MayWrite reports whether the congested hubs have room for a write on the link to a peer.
+func (m *Mux) MayWrite(to wire.Key, bytes int) bool {
+	if len(m.links.Load().Budgets) == 0 {
 		return true
 	}
-	return ask(m, func(n *route.Node) bool { return n.MayWrite(to) })
+	return ask(m, func(n *route.Node) bool { return n.MayWrite(to, bytes) })
 }
 
 type packetConn struct {

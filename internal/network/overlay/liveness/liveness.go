@@ -27,7 +27,7 @@ type Orders interface {
 	MayHaveMissed(*peers.Peer) bool
 }
 
-// Load says which hubs are so congested that they are given up on only after timing.Unacked.
+// Load says which hubs are so congested that they are asked less often, and given up on only after timing.Unacked.
 type Load interface {
 	IsTight(*peers.Peer) bool
 }
@@ -84,6 +84,8 @@ func (m *Monitor) Listen(p *peers.Peer) (fellSilent bool) {
 func (m *Monitor) NextAsk(p *peers.Peer) time.Duration {
 	at := pace.Never
 	switch {
+	case p.Owing() && m.insistsOn(p) && m.load.IsTight(p):
+		at = p.AskedAt() + max(m.peers.Timeout(p), timing.Queued)
 	case p.Owing() && m.insistsOn(p):
 		at = p.AskedAt() + m.peers.Timeout(p)
 	case p.Role != peers.Unwanted:

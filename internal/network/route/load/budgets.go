@@ -23,6 +23,8 @@ const (
 	probeSize = 400
 	// A packet on a connection costs TCP's header, TLS's, and an acknowledgement.
 	udpHeaders, tcpHeaders = 28, 128
+	// linkHeaders is more than QUIC adds to a write.
+	linkHeaders = 128
 )
 
 // Budgets has a congested hub keep all its control traffic to one queue, and each caller keep what it sends there to a share of the same rate.
@@ -86,11 +88,17 @@ func (b *Budgets) setShare(hub wire.Key, bytes int) {
 	b.queues[hub].tight = bytes <= tightBudget
 }
 
-// MayWrite reports whether this device's own queue has room for a write on the link to a peer.
-func (b *Budgets) MayWrite(to wire.Key) bool {
-	own := b.queues[b.ev.Key]
-	return own == nil || b.ev.Site.Near(to) || own.hasRoom(b.ev.Now, links)
+// MayWrite reports whether there is room for a write on the link to a peer.
+func (b *Budgets) MayWrite(to wire.Key, bytes int) bool {
+	if own := b.queues[b.ev.Key]; own != nil {
+		return b.ev.Site.Near(to) || own.hasRoom(b.ev.Now, links)
+	}
+	q := b.queues[to]
+	return q == nil || !sparesLink(q, bytes) || q.hasRoom(b.ev.Now, links)
 }
+
+// sparesLink reports whether a caller keeps some of a link's data to its share. A hub that is behind is sent the same news by all its callers.
+func sparesLink(q *queue, bytes int) bool { return q.tight && bytes > smallDatagram }
 
 // IsTight reports whether a peer is a hub whose uplink has no room for a second connection.
 func (b *Budgets) IsTight(p *peers.Peer) bool {
@@ -139,7 +147,7 @@ func (b *Budgets) Enforce() {
 	}
 }
 
-// overdraws counts a packet if it is to leave. A link's always does, since QUIC would repeat it and then back off for minutes: its writes wait instead.
+// overdraws counts a packet if it is to leave. A hub's link packets always do, since QUIC would repeat them and then back off for minutes: its writes wait instead.
 func (b *Budgets) overdraws(s event.Send) bool {
 	q, p, now := b.queueFor(b.peers.Owner(s.Hop)), &s.Packet, b.ev.Now
 	if q == nil || isTunnels(p) || b.peers.OnLAN(peers.Path{Hop: s.Hop}) {
@@ -150,18 +158,24 @@ func (b *Budgets) overdraws(s event.Send) bool {
 		if b.Congested() && p.IsOrder() {
 			q.addFirst(now, size)
 		}
-	case c == links:
-		if b.Congested() {
-			q.add(now, c, size)
-		}
-	case b.mayLapse(p):
-	case q.hasRoom(now, c), !q.tight && keepsUpService(&s):
+	case c == links && b.Congested():
+		q.add(now, c, size)
+	case c == links && !sparesLink(q, len(p.Body)-linkHeaders), b.mayLapse(p):
+	case b.hasRoom(q, c), !q.tight && keepsUpService(&s):
 		q.add(now, c, size)
 	default:
 		b.ev.Drop(wire.ErrRateLimited)
 		return true
 	}
 	return false
+}
+
+// hasRoom keeps a caller's records to their own part of a tight share, since every caller has some to publish after a fault.
+func (b *Budgets) hasRoom(q *queue, c class) bool {
+	if c == records && q.tight && !b.Congested() {
+		return q.partAt[c] <= b.ev.Now+timing.IdleCheck
+	}
+	return q.hasRoom(b.ev.Now, c)
 }
 
 // mayLapse reports whether a packet renews a lease that could run out before the congestion has passed. The polls of

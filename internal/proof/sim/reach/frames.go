@@ -163,5 +163,5 @@ func (d *stack) read(l *link, f frame) {
 }
 
 func (d *stack) mayWrite(l *link, bytes int) bool {
-	return d.routes.At(d.now()).MayWrite(l.peer) && d.overlay.MayWrite(d.now(), l.peer, bytes)
+	return d.routes.At(d.now()).MayWrite(l.peer, bytes) && d.overlay.MayWrite(d.now(), l.peer, bytes)
 }

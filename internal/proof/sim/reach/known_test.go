@@ -21,14 +21,3 @@ func TestKnownIssueAMeshWithSlowHubsIsLateInFallingIdle(t *testing.T) {
 		t.Error("it was idle in time")
 	}
 }
-
-// A third of the 140 sites return from a partition while dozens of uplinks are thin, some hubs' among them.
-func TestKnownIssueARemovalIsLateAfterAWidePartitionHealsOverThinUplinks(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes many seconds of processor time")
-	}
-	t.Parallel()
-	if r := Run(833493, Options{Design: Shipped}); r.Misses[CutOff] == "" {
-		t.Error("every order came in time")
-	}
-}
