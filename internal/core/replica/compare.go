@@ -145,6 +145,10 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 	if mustCatchUp || lacksItems {
 		r.summarise(l, false)
 	}
+	// A hub that only announces news has had its orders by now, or has logged them. If it has not, its next check shows that.
+	if announced := !s.Reply && s.Length >= r.length(); announced && r.callsHub(from) {
+		return nil
+	}
 	// Orders and proofs never wait for a pull, which a stalling peer can delay.
 	if 0 < s.Length && s.Length < r.length() {
 		r.bill(from, costOfAnswer)

@@ -33,3 +33,19 @@ func TestAGatewayEchoesNoNewsBetweenHubsButRepairsTheirSplit(t *testing.T) {
 	}
 	m.await("the second hub's vote", 2*replica.DigestEvery, func() bool { return second.Ledger().Undecided() })
 }
+
+func TestAHubThatAnnouncesAnEntryIsNotSentItsOrder(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	hub, gate, border := m.start(gateway(1)), m.start(gateway(2)), m.start(laptop(2, 1))
+	border.Survey(border.time(), lease.Surroundings{Hubs: []wire.Key{hub.key}, Nearby: []wire.Key{gate.key}})
+	m.link(border, gate, hub)
+	m.link(hub, m.start(gateway(3)))
+	m.run(time.Minute, nil)
+	border.take(m.order(laptop(3, 1)))
+	m.run(time.Second, nil)
+	clear(hub.received)
+	hub.take(records(m.org.Append(m.org.Remove(laptop(3, 1)))))
+	if m.await("the border has the entry", time.Second, border.atHead); hub.received[replica.KindUrgent] > 0 {
+		t.Errorf("the hub was sent %v", hub.received)
+	}
+}

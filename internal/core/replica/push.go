@@ -108,13 +108,12 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 
 // echoes reports whether a device that is no hub would send one hub's news up to another. The
 // hubs tell each other, and if they cannot, this link's next digest shows that one is behind.
-func (r *Replica) echoes(from, to wire.Key) bool {
+func (r *Replica) echoes(from, to wire.Key) bool { return r.callsHub(from) && r.callsHub(to) }
+
+// callsHub reports whether a peer is a hub, and this device is not.
+func (r *Replica) callsHub(peer wire.Key) bool {
 	around := r.v.around
-	isHub := func(key wire.Key) bool {
-		_, found := slices.BinarySearchFunc(around.Hubs, key, wire.Key.Compare)
-		return found
-	}
-	return around != nil && isHub(from) && isHub(to) && !isHub(r.self)
+	return around != nil && lists.Has(around.Hubs, peer) && !lists.Has(around.Hubs, r.self)
 }
 
 func (r *Replica) addToBatch(from wire.Key, fresh *chain.Bundle) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
@@ -32,7 +33,7 @@ func (h *secretHost) Onward(from wire.Key) (peers []wire.Key) {
 			peers = append(peers, l.peer)
 		}
 	}
-	return peers
+	return slices.DeleteFunc(peers, func(peer wire.Key) bool { return h.r.echoes(from, peer) })
 }
 
 func (h *secretHost) Exposed(to wire.Key) bool {
