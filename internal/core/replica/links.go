@@ -22,6 +22,8 @@ type link struct {
 	deskUntil time.Duration
 	// wholeUntil is when the peer may be sent packed messages again.
 	wholeUntil time.Duration
+	// list names the last long list that the peer was sent in an order.
+	list wire.Hash
 
 	claim
 	comparison

@@ -50,11 +50,11 @@ const (
 	KindUnread
 )
 
-// packedKind is added to the kind of a message whose payload is packed: see package keypack.
-const packedKind Kind = 0x80
+// packedKind is added to the kind of a message whose payload is packed: see package keypack. cutKind is added if a long list is cut out of it.
+const packedKind, cutKind Kind = 0x80, 0x40
 
 // Unpacked returns the kind that a message has once it is unpacked.
-func (k Kind) Unpacked() Kind { return k &^ packedKind }
+func (k Kind) Unpacked() Kind { return k &^ (packedKind | cutKind) }
 
 // Frame makes a message.
 func Frame(k Kind, payload []byte) []byte {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,10 +90,52 @@ type outgoing struct {
 	whole, packed []byte
 	// untried is set while packing it may be worth a try.
 	untried bool
+	// brings names a long list of one of its orders.
+	brings wire.Hash
+	// cut holds it without each long list, or nil if it has no such list.
+	cut map[wire.Hash][]byte
 }
 
 func newOutgoing(kind Kind, payload []byte, objects *chain.Bundle) *outgoing {
-	return &outgoing{whole: Frame(kind, payload), untried: removesMany(objects)}
+	m := &outgoing{whole: Frame(kind, payload), untried: removesMany(objects)}
+	if long := lists.Filter(slices.Concat(objects.Orders, slices.Concat(objects.Removals...)), isLong); len(long) > 0 {
+		m.brings = listID(long[0].Keys)
+	} else if m.untried {
+		m.cut = map[wire.Hash][]byte{}
+	}
+	return m
+}
+
+// A cutMessage lacks a long list that its reader holds. So a removal's entry does not bring again what its order has brought.
+type cutMessage struct {
+	_             struct{} `cbor:",toarray"`
+	Before, After []byte
+	List          wire.Hash
+}
+
+// without returns the message with a list cut out, or nil.
+func (m *outgoing) without(id wire.Hash, keys []wire.Key) []byte {
+	if _, tried := m.cut[id]; !tried && m.cut != nil && keys != nil {
+		kind, payload, _ := Unframe(m.whole) // one that is too long has no payload
+		m.cut[id] = nil
+		if before, after, found := bytes.Cut(payload, wire.Encode(keys)); found && len(before)+len(after) <= maxPush {
+			m.cut[id] = Frame(kind|cutKind, wire.Encode(cutMessage{Before: before, After: after, List: id}))
+		}
+	}
+	return m.cut[id]
+}
+
+func (r *Replica) receiveCut(from wire.Key, kind Kind, payload []byte) error {
+	m, err := wire.Decode[cutMessage](payload)
+	if err != nil {
+		return err
+	}
+	keys := r.lists[m.List].keys
+	if keys == nil {
+		r.askForWhole(from, kind)
+		return errUnknownList
+	}
+	return r.dispatch(from, kind, slices.Concat(m.Before, wire.Encode(keys), m.After))
 }
 
 // formFor returns the shortest form that a link's peer reads, if its log has some length. l may be nil.
@@ -99,6 +143,10 @@ func (r *Replica) formFor(l *link, length uint64, m *outgoing) []byte {
 	if reads := r.readsFrom != 0 && length >= r.readsFrom; !reads || l == nil || r.now.Boot < l.wholeUntil {
 		return m.whole
 	}
+	if cut := m.without(l.list, r.lists[l.list].keys); cut != nil {
+		return cut
+	}
+	l.list = cmp.Or(m.brings, l.list)
 	if m.untried {
 		m.packed, m.untried = packed(m.whole, r.dictionary()), false
 	}

@@ -55,6 +55,20 @@ func TestALargeRemovalCostsADeviceLessThanHalfItsList(t *testing.T) {
 	}
 }
 
+func TestAnEntryDoesNotBringAListAgain(t *testing.T) {
+	m := newMesh(t, 3, 1001)
+	hub, d := m.start(gateway(1)), m.start(laptop(1, 1))
+	m.link(d, hub)
+	keys, barred := m.leavers(3, 1001)
+	hub.take(m.org.Removal(keys, m.org.Admins[:5]...))
+	m.await("it bars the keys", time.Second, every(barred, d))
+	clear(d.received)
+	hub.take(records(m.org.Append(m.org.Change(roster.Change{Remove: keys}))))
+	if m.await("it has the entry", time.Second, d.atHead); d.bytesReceived() > 2*len(keys) {
+		t.Errorf("it was sent %v", d.received)
+	}
+}
+
 func TestOneDatagramBarsThreeHundredKeysThatADeviceHasNotHeardOf(t *testing.T) {
 	m := newMesh(t, 3, 301)
 	desk, d := m.start(laptop(1, 1)), m.start(gateway(1))

@@ -108,6 +108,8 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 		return decodeFor(r.receiveChallenges, from, payload)
 	case KindUrgent | packedKind, KindPush | packedKind, KindAnswer | packedKind:
 		return r.receivePacked(from, kind.Unpacked(), payload)
+	case KindPush | cutKind, KindAnswer | cutKind:
+		return r.receiveCut(from, kind.Unpacked(), payload)
 	case KindUnread:
 		r.receiveUnread(from)
 		return nil
