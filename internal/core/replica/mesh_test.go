@@ -171,6 +171,9 @@ func (d *device) drain() {
 	for _, u := range e.Urgent {
 		for _, peer := range d.links {
 			if peer.key != u.From && d.view.Known(peer.key) {
+				if u.Brief != nil {
+					d.send(peer, u.Brief)
+				}
 				d.send(peer, u.Body)
 			}
 		}

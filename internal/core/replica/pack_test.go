@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -116,5 +118,53 @@ func TestADeviceThatCannotReadAPackedListIsSentItWhole(t *testing.T) {
 		if ahead.received[replica.KindUnread] == 0 {
 			t.Error("it was sent nothing that it could not read")
 		}
+	}
+}
+
+// Devices come and go while members are added and removed, so the two ends of a link often know different members. Some new keys begin as a leaver's does.
+func TestLargeRemovalsReachDevicesThatKnowOtherMembers(t *testing.T) {
+	unread := 0
+	for seed := range uint64(12) {
+		random, m := rand.New(rand.NewPCG(seed, 0)), newMesh(t, 3, 601)
+		hub := m.start(gateway(1))
+		all := []*device{hub, m.start(laptop(1, 1)), m.start(laptop(1, 2)), m.start(laptop(2, 1))}
+		left, _ := m.leavers(3, 601)
+		var removed []wire.Key
+		for round := range 8 {
+			d, other := all[1+random.IntN(3)], all[random.IntN(4)]
+			if d.crash(); d != other && random.IntN(4) > 0 {
+				d.boot()
+				m.link(d, other)
+			} else {
+				d.boot()
+			}
+			alike := roster.Member{Key: left[random.IntN(len(left))], Name: fmt.Sprint("new-", round), Networks: []string{"clinic-3"}}
+			alike.Key[20+round]++
+			alike.Tunnel = wire.TunnelKey(alike.Key)
+			hub.take(records(m.org.Append(m.org.Change(roster.Change{Add: []roster.Member{alike}}))))
+			left = append(left, alike.Key)
+			random.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+			keys := lists.SortedSet(left[:min([]int{10, 40, 140}[random.IntN(3)], len(left)-1)])
+			left, removed = left[len(keys):], append(removed, keys...)
+			hub.take(m.org.Removal(keys, m.org.Admins[:5]...))
+			m.run(time.Duration(random.IntN(6))*hop, nil)
+			hub.take(records(m.org.Append(m.org.Change(roster.Change{Remove: keys}))))
+			if m.run(time.Duration(random.IntN(6))*hop, nil); len(left) == 1 {
+				break
+			}
+		}
+		for _, d := range lists.Without(all[1:], hub.links) {
+			m.link(d, hub)
+		}
+		m.await("all bar every key", 20*hop, every(func(d *device) bool { return lists.Every(removed, d.view.IsBarred) }, all...))
+		m.await("all reach the head", 3*time.Second, every((*device).atHead, all...))
+		for _, d := range all {
+			if unread += d.received[replica.KindUnread]; slices.ContainsFunc(left, d.view.IsBarred) {
+				t.Fatalf("seed %d: %s bars a member", seed, d.name)
+			}
+		}
+	}
+	if unread == 0 {
+		t.Error("every packed message could be read")
 	}
 }

@@ -85,7 +85,7 @@ func (r *rogue) view(v *view.View) *view.View {
 }
 
 func (r *rogue) incoming(from wire.Key, body []byte) []byte {
-	if kind, _, _ := replica.Unframe(body); kind == replica.KindUrgent {
+	if kind, _, _ := replica.Unframe(body); kind.Unpacked() == replica.KindUrgent {
 		r.orders.Add(1)
 	}
 	conduct := r.conduct.Load()
