@@ -145,6 +145,7 @@ func bySatellite(w *world) *device {
 	w.pass(settling)
 	w.devices[0].sign()
 	w.pass(settling)
+	w.pass(timing.IdleCheck / 2) // away from the checks, which began with the world
 	return far
 }
 
@@ -168,7 +169,7 @@ func TestAFarCallersTurnsComeRoundAgainAtOnce(t *testing.T) {
 	w, _ := roamers(t, 4, 1)
 	far := bySatellite(w)
 	end := w.Now() + rtt/2 + lastTurn + timing.Turn/2
-	w.drops = func(_, to *device, _ Send) bool { return to == far && w.Now() < end }
+	w.drops = func(from, to *device, _ Send) bool { return from == far || to == far && w.Now() < end }
 	w.wantBarred(w.devices[0].sign(), lastTurn+timing.Turn+rtt+timing.Grain, far)
 }
 
