@@ -77,8 +77,7 @@ func (t *Turns) checkAfter(p *peers.Peer, o *order, least time.Duration) time.Du
 	if turn.Far {
 		return max(second, first+least)
 	}
-	waves := time.Duration(o.waves)
-	return max(second*waves, first*waves+least+time.Duration(p.RTT))
+	return max(second*time.Duration(o.waves), first*time.Duration(o.waves)+least+time.Duration(p.RTT))
 }
 
 // putOff returns those of some peers that get a new order at once, and keeps the rest for their turns.
