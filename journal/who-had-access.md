@@ -42,3 +42,12 @@ For the present, the command takes a copy of the daemon's view. An answer of 100
 
 Random histories in all six formats go through a real ledger. SYNs then pass through real gates at both ends, at random times and one millisecond either side of each change.
 It found that turning the quarantine on did not make the sweep judge devices again, so that a suspended laptop was called allowed with no mark.
+Two of sixteen seeded faults got past the tests, both in subnets, which the random histories seldom reached. Half of them now start with subnets and a pair.
+
+## What stands in the way of 5 s
+
+On the loaded machine, whole commands took 11 s for yesterday, and 0.9 s to list 100,000 devices for the present. Both miss their targets. No run on a quiet machine has been made.
+
+- The replay is serial, and takes 5 to 7 s of that. Its profile is flat: 136,000 additions, 35,000 removals and the trie's hashing. Only stored rosters, such as one for each thousand entries on a voucher, would cut it much.
+- A file adds 22 core-seconds of signatures, which other processors check during the replay.
+- For the present, copying the view takes 0.3 s, and judging, sorting and printing the rest. Passing over plain ASCII in `Escape` took a sixth off its processor time (0.99 to 0.81 s, three runs each in turn).

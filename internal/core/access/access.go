@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -90,7 +91,7 @@ func (r *Rule) String() string {
 	if r.Number == 0 {
 		return r.Network + " has no rules"
 	}
-	return fmt.Sprintf("%s %d: %s", r.Network, r.Number, r.Text)
+	return r.Network + " " + strconv.Itoa(r.Number) + ": " + r.Text
 }
 
 // A Doubt is a limit on an answer. Its Cause is a fixed word.

@@ -50,6 +50,9 @@ func (e Event) Line() Line {
 // so that nothing another person wrote can pose as qmesh's own words.
 // It keeps a joiner that follows a letter or an emoji outside ASCII, since Persian, Hindi and emoji are spelt with those.
 func Escape(s string) string {
+	if !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r > '~' }) { // as nearly every cell of a long table
+		return s
+	}
 	var b strings.Builder
 	joinable := false
 	for _, r := range s {
