@@ -114,6 +114,12 @@ A run takes over a minute, so each row has few draws. Each adds to the one above
 The price is that entries rise more slowly to a hub with 32 kB a second or less. Three entries among 46 sites with leases of 2 minutes took 50 to 57 s in four draws, and 40 to 52 s at 518ad1ca in six.
 On 170 real daemons, `scenarios/reach/thin-hubs.yaml` passed twice, with a worst cut-off of 5.3 s before this step and 6.9 s after it. Half the devices took 1.5 and 3.6 s for the first order.
 
+## A hub that is behind with its own socket
+
+In the swarm, a hub with 8,000 callers came back from a freeze and asked each of them again every 0.25 s, while their answers waited in its socket. It sent 43,000 checks and as many copies of one order.
+Its timeouts came from each caller's last round trip, which was measured in calm. Now, if even the quickest of 64 answers within a second took over 0.25 s, no timeout is shorter than that answer's (`overlay/peers/lag.go`). So it also gives nobody up for its own delay.
+In the overlay's test, a hub with 600 callers and a lag of 1 s makes 513 checks where it made 1,589.
+
 ## What was not built
 
 The aim was also one budget for a hub's processor, in place of the count of callers and the wait for handshakes. Both of those remain.

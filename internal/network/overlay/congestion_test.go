@@ -109,3 +109,24 @@ func TestABusyDeviceChecksItsNextHubWhileACongestedOneIsMute(t *testing.T) {
 		t.Error("it has not given the first up")
 	}
 }
+
+// Its callers all hold the order, and their answers take a second, as if they waited in its socket.
+func TestAHubThatIsBehindWithItsAnswersRepeatsFewChecks(t *testing.T) {
+	w, all := roamers(t, 1, 600)
+	hub := w.devices[0]
+	hub.sign()
+	w.pass(timing.Idle)
+	w.queues = map[*device]time.Duration{hub: time.Second}
+	for i, d := range all {
+		p := hub.peers.Find(d.key)
+		p.RTT = timing.RTT(rtt)
+		w.After(time.Duration(i)*5*time.Millisecond, func() {
+			hub.do(func(now time.Duration) { p.AskBy(now); hub.Tick(now) })
+		})
+	}
+	w.pass(1500 * time.Millisecond)
+	asks := w.count(3*time.Second, func(from, _ *device, s Send) bool { return from == hub && s.Message.Kind == Ask })
+	if asks > len(all)*3/2 {
+		t.Errorf("it made %d checks in 3 s, with %d callers", asks, len(all))
+	}
+}

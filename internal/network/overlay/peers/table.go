@@ -26,6 +26,7 @@ type Table struct {
 	// reserves are the gateways that this device leaves to others, and asks only once in reserveCheck.
 	reserves     []wire.Key
 	reserveCheck time.Duration
+	lag          lag
 }
 
 // NewTable returns an empty table.
@@ -116,6 +117,9 @@ func (t *Table) Timeout(p *Peer) time.Duration {
 	switch {
 	case t.InReserve(p) && p.heard != event.LongAgo: // so it is silent once it has missed two checks
 		return t.reserveCheck / 3
+	case p.RTT != 0 && t.ev.Now < t.lag.until:
+		t.ev.Wake(t.lag.until)
+		return max(p.RTT.Timeout(), t.lag.least)
 	case p.RTT != 0:
 		return p.RTT.Timeout()
 	case t.ev.Near(p.Key):
@@ -171,6 +175,7 @@ func (t *Table) Answered(p *Peer, nonce uint32) (took time.Duration, ok bool) {
 		t.NearRTT = p.RTT
 	} else {
 		t.FarRTT += (p.RTT - t.FarRTT) / 2
+		t.lag.answered(t.ev.Now, took)
 	}
 	return took, true
 }
