@@ -17,6 +17,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [approvals](approvals.md) | How does consent outlast its entry, and why must an approved change sometimes wait? |
 | [delegation](delegation.md) | How can a helpdesk change devices with no admin asked, and no new signer? |
 | [leavers](leavers.md) | How can a sync tell a leaver from a row that an export has lost, and who hears when it cannot? |
+| [page-for-staff](page-for-staff.md) | Who serves a page that needs no rights, costs an idle daemon nothing, and that no other site can use? |
 | [order-of-saved-changes](order-of-saved-changes.md) | What keeps saved changes in order, and which case cannot be solved at 5 of 9? |
 | [passing-a-rejected-change](passing-a-rejected-change.md) | When may an admin vote ahead of a rejected change that its own vote may have saved? |
 | [safety-rules](safety-rules.md) | What must an auditor read to trust a signature? |

@@ -12,6 +12,7 @@ import (
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/console/browser"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -31,6 +32,7 @@ type story struct {
 	first, second  string // two versions of the MSI
 	asUser         string
 	admitted       api.Status
+	page           *browser.Tab
 }
 
 func TestALaptopFromInstallingToUninstalling(t *testing.T) {
@@ -46,7 +48,7 @@ func TestALaptopFromInstallingToUninstalling(t *testing.T) {
 		h.Echo(":80")
 	}
 	for i, step := range []func(){
-		s.refuseABadInvitation, s.install, s.transfer, s.reportAsAUser, s.obeyARemoval,
+		s.refuseABadInvitation, s.install, s.transfer, s.reportAsAUser, s.useThePage, s.obeyARemoval,
 		s.restartOutOfTouch, s.upgradeOutOfTouch, s.rebootOutOfTouch, s.uninstall, s.joinLater, s.joinWithACode,
 	} {
 		began := time.Now()
@@ -107,6 +109,29 @@ func (s *story) reportAsAUser() {
 	})
 }
 
+func (s *story) openPage() {
+	s.Run("rm", "-f", "/run/wine/drive_c/opened")
+	s.Start(append(s.inWine("wine"), s.asUser, "start", "/wait", "/unix", s.menuEntry())...)
+	s.page = rig.OpenStaffPage(s.t, s.Host, "/run/wine/drive_c/opened")
+	s.page.See("This computer is ward-3")
+}
+
+// menuEntry searches, since Wine puts it in one user's menu and Windows in everyone's.
+func (s *story) menuEntry() string {
+	return s.Run("find", "/run/wine/drive_c", "-path", "*/Start Menu/Programs/qmesh.lnk")
+}
+
+// The machine's browser only writes its link into a file, from which a real one opens it.
+func (s *story) useThePage() {
+	s.mesh.Change("phone", "add", "tablet", "--via", "gateway", "--owner", "Ann Lee")
+	head := s.mesh.Gateway.Status().Position
+	s.await("the tablet", func(now api.Status) bool { return now.Position >= head })
+	s.run("reg", "add", `HKCR\http\shell\open\command`, "/f", "/ve", "/d", `cmd /c echo "%1" >C:\opened`)
+	s.openPage()
+	s.page.See("in touch with the other sites")
+	rig.ReportOnPage(s.page, "ann lee", "tablet", "lost on a round")
+}
+
 func (s *story) obeyARemoval() {
 	rig.MustEcho(s.t, s.Host, "tcp", s.archive.Addr+":80", 100)
 	care := rig.StartTransfer(s.t, s.Host, s.archive.Addr+":80")
@@ -140,6 +165,10 @@ func (s *story) keptLease(before api.Status, lost time.Duration) {
 
 func (s *story) restartOutOfTouch() {
 	s.mesh.Gateway.Daemon.Stop(os.Kill)
+	s.mesh.Sign(0, "remove", "tablet")
+	s.mesh.Sign(1, "remove", "tablet")
+	rig.PasteOnPage(s.page, s.mesh.Gateway.Qmesh("order", "tablet"))
+	s.page.See("Done", "has cut off tablet")
 	before := s.await("a lease", rig.LeaseValid)
 	s.run(program, "service", "stop")
 	rig.WantText(s.t, s.run(program, "status", "--json"), `"running":false`)
@@ -152,7 +181,9 @@ func (s *story) restartOutOfTouch() {
 
 func (s *story) upgradeOutOfTouch() {
 	before := s.await("a lease", rig.LeaseValid)
+	s.openPage() // whose program must not make Windows restart
 	s.run(s.installer(s.second, "")...)
+	s.page.See("This page has closed")
 	s.keptLease(before, 0)
 	s.logged(`msg=running.*version=1.1.0`)
 	rig.WantText(s.t, s.Run("curl", "--noproxy", "*", "-sS", metrics+"/metrics"), "qmesh_")
@@ -179,6 +210,9 @@ func (s *story) uninstall() {
 		s.t.Error("uninstalling left the guards up")
 	}
 	s.fails("exit status 1", "reg", "query", serviceKey)
+	if s.menuEntry() != "" {
+		s.t.Error("the menu still has its entry")
+	}
 	if path := s.run("reg", "query", environmentKey, "/v", "PATH"); s.has(programDir+"/qmesh.exe") || strings.Contains(path, "qmesh") {
 		s.t.Errorf("the program is still there, or in %s", path)
 	}

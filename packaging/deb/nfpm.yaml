@@ -12,7 +12,7 @@ description: |
   admins signs each change of membership, and every device verifies it.
 depends: [adduser, init-system-helpers (>= 1.54)]
 recommends: [ca-certificates]
-suggests: [systemd-resolved, polkitd, keepalived]
+suggests: [systemd-resolved, polkitd, keepalived, xdg-utils]
 umask: 0o022
 contents:
   - {src: "${STAGE}/qmesh", dst: /usr/bin/qmesh, expand: true}
@@ -30,6 +30,8 @@ contents:
   - {src: packaging/deb/qmesh-agent.service, dst: /lib/systemd/system/qmesh-agent.service}
   - {src: packaging/deb/qmesh-directory.service, dst: /lib/systemd/system/qmesh-directory.service}
   - {src: packaging/deb/qmesh-directory.timer, dst: /lib/systemd/system/qmesh-directory.timer}
+  - {src: packaging/deb/qmesh.desktop, dst: /usr/share/applications/qmesh.desktop}
+  - {src: internal/people/console/web/icon.svg, dst: /usr/share/icons/hicolor/scalable/apps/qmesh.svg}
   - {src: "${STAGE}/signer/*", dst: /usr/share/qmesh/signer/, expand: true}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
@@ -39,6 +41,7 @@ contents:
   - {src: packaging/grafana.json, dst: /usr/share/doc/qmesh/examples/grafana.json}
   - {src: docs/*/*.md, dst: /usr/share/doc/qmesh}
   - {src: docs/images/console.png, dst: /usr/share/doc/qmesh/images/console.png}
+  - {src: docs/images/staff.png, dst: /usr/share/doc/qmesh/images/staff.png}
   - {src: packaging/deb/copyright, dst: /usr/share/doc/qmesh/copyright}
   - {src: "${STAGE}/changelog.gz", dst: /usr/share/doc/qmesh/changelog.gz, expand: true}
   - {src: "${STAGE}/NEWS.gz", dst: /usr/share/doc/qmesh/NEWS.gz, expand: true}

@@ -27,3 +27,8 @@ var (
 )
 
 func tidy(text string) string { return untype.Replace(inserted.ReplaceAllString(text, "")) }
+
+// Orders is OfKind for what a device may import from a text.
+func Orders(text string) []string {
+	return OfKind(text, func(kind string) bool { return kind != "invite" && kind != "request" && kind != "admin" })
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/crowd"
+	"qmesh/internal/base/wire"
 )
 
 // Limits on the socket for guests.
@@ -25,6 +26,9 @@ var errNoReception = errors.New("qmesh is not running on this machine, so nothin
 // takes away access on a guest's word: a report only asks, and an order carries the admins' signatures.
 type Reception interface {
 	Notice(ctx context.Context, q WhyQuery) (NoticeFor, error)
+	Connection(ctx context.Context) (Connection, error)
+	// Reportable lists the devices of this one's own site, and any others that a text names in full, or whose owner it does.
+	Reportable(ctx context.Context, text string) ([]Reportable, error)
 	Report(ctx context.Context, q ReportQuery) (Filed, error)
 	// ImportOrders takes orders and withdrawals in their short form.
 	ImportOrders(ctx context.Context, lines []string) (Outcome, error)
@@ -47,6 +51,37 @@ type NoticeFor struct {
 	Notice
 	Blocked bool `json:"blocked"`
 }
+
+// A Touch says how far a device's news travels.
+type Touch string
+
+// A device that is in touch with some others, and lacks the hubs' news, has TouchSite.
+const (
+	TouchAll  Touch = "all"
+	TouchSite Touch = "site"
+	TouchNone Touch = "none"
+)
+
+// A Connection tells a guest how the device is doing.
+type Connection struct {
+	Name string `json:"name"`
+	// Refusal says why the device refuses connections, if it does.
+	Refusal string `json:"refusal"`
+	Touch   Touch  `json:"touch"`
+}
+
+// A Reportable is what a guest may know of a device.
+type Reportable struct {
+	Name  string   `json:"name"`
+	Key   wire.Key `json:"key"`
+	Owner string   `json:"owner"`
+	Site  string   `json:"site"`
+	// Named means that the guest's text is its name, or its owner's.
+	Named bool `json:"named"`
+}
+
+// With these words, in a note or in its refusal, ImportOrders says that a device still lacks signatures, or that a line was unreadable.
+const NotRemoved, LeftOut = "is NOT removed", "left out a line"
 
 // Filed is a guest's report, and whether the device had a link to send it on.
 type Filed struct {
@@ -103,9 +138,11 @@ func (l guestListener) Accept() (net.Conn, error) {
 // ServeGuests answers on l until the server that it returns is closed.
 func ServeGuests(l net.Listener, r Reception) *http.Server {
 	server := &http.Server{ReadTimeout: guestPatience, MaxHeaderBytes: maxGuestHeader, Handler: route(r, map[string]http.HandlerFunc{
-		"notice": answer(r.Notice),
-		"report": answer(r.Report),
-		"orders": answer(r.ImportOrders),
+		"notice":     answer(r.Notice),
+		"connection": ask(r.Connection),
+		"reportable": answer(r.Reportable),
+		"report":     answer(r.Report),
+		"orders":     answer(r.ImportOrders),
 	})}
 	server.SetKeepAlivesEnabled(false)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -133,6 +170,16 @@ func (g guest) Notice(ctx context.Context, q WhyQuery) (NoticeFor, error) {
 	ctx, cancel := context.WithTimeout(ctx, guestPatience)
 	defer cancel()
 	return call[NoticeFor](ctx, g.client, "notice", q)
+}
+
+func (g guest) Connection(ctx context.Context) (Connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, guestPatience)
+	defer cancel()
+	return call[Connection](ctx, g.client, "connection", struct{}{})
+}
+
+func (g guest) Reportable(ctx context.Context, text string) ([]Reportable, error) {
+	return call[[]Reportable](ctx, g.client, "reportable", text)
 }
 
 func (g guest) Report(ctx context.Context, q ReportQuery) (Filed, error) {

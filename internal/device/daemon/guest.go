@@ -32,8 +32,9 @@ const guestReports = 3
 
 // A reception serves the other users of this machine.
 type reception struct {
-	daemon  *Daemon
-	limiter *rate.Limiter
+	daemon *Daemon
+	// searches has its own limit, so that looking for a device never uses up the reporting of it.
+	limiter, searches *rate.Limiter
 	// turn is held by an import, which reads a copy of the membership.
 	turn sync.Mutex
 
@@ -50,8 +51,10 @@ func (d *Daemon) receiveGuests() {
 		}
 		return
 	}
-	d.closers = append(d.closers, api.ServeGuests(l, &reception{daemon: d, limiter: rate.NewLimiter(rate.Every(guestEvery), guestBurst)}))
+	d.closers = append(d.closers, api.ServeGuests(l, &reception{daemon: d, limiter: guestLimiter(), searches: guestLimiter()}))
 }
+
+func guestLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(guestEvery), guestBurst) }
 
 var errCrowded = fmt.Errorf("%w: this machine's users have asked too much; try again in a minute, or use %s or another computer", wire.ErrRateLimited, api.Elevation)
 
@@ -117,6 +120,37 @@ func (r *reception) suggest(text string) string {
 		names = append(names[:most], fmt.Sprintf("and %d more, so give part of its name", len(names)-most))
 	}
 	return self.Networks[0] + " has " + strings.Join(names, ", ")
+}
+
+func (r *reception) Reportable(_ context.Context, text string) (found []api.Reportable, _ error) {
+	v := r.daemon.View()
+	self, admitted := v.Member(v.Self)
+	switch {
+	case v.IsBarred(v.Self):
+		return nil, errReporterRemoved
+	case !admitted:
+		return nil, errNotAdmitted
+	case !r.searches.Allow():
+		return nil, errCrowded
+	}
+	named := lists.Set(lists.Map(r.daemon.meantBy(text), func(m *roster.Member) wire.Key { return m.Key }))
+	for m := range v.Roster.Scan() {
+		if shown := named[m.Key] || m.Networks[0] == self.Networks[0]; shown && !v.IsBarred(m.Key) {
+			found = append(found, api.Reportable{Name: m.Name, Key: m.Key, Owner: m.Owner, Site: m.Networks[0], Named: named[m.Key]})
+		}
+	}
+	return found, nil
+}
+
+// Connection reads only the view and the list of links, so it needs no limit.
+func (r *reception) Connection(ctx context.Context) (api.Connection, error) {
+	d, v := r.daemon, r.daemon.View()
+	n, err := r.Notice(ctx, api.WhyQuery{})
+	c := api.Connection{Name: d.id.Name, Refusal: strings.Join(n.Warnings, "; "), Touch: d.touch(v)}
+	if self, ok := v.Member(v.Self); ok {
+		c.Name = self.Name
+	}
+	return c, err
 }
 
 func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outcome, error) {

@@ -29,8 +29,9 @@ func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api
 		return all, err
 	}
 	for _, cause := range text.LeftOut[:min(len(text.LeftOut), mostNamed)] {
-		all.Notes = append(all.Notes, "left out a line: "+cause.Error())
+		all.Notes = append(all.Notes, api.LeftOut+": "+cause.Error())
 	}
+	leftOut := slices.Clone(all.Notes)
 	var refusals []error
 	for _, b := range text.Bundles {
 		_, _ = l.Add(b) // as the device does, which names any refusal
@@ -51,7 +52,7 @@ func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api
 	}
 	short := stillShort(l, text.Keys)
 	if len(refusals) == len(text.Bundles) {
-		return all, withNotes(refusals[0], short)
+		return all, withNotes(refusals[0], append(leftOut, short...))
 	}
 	all.Notes = append(all.Notes, short...)
 	return all, nil
@@ -62,8 +63,8 @@ func stillShort(l *chain.Ledger, keys []wire.Key) (notes []string) {
 	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
 	for _, key := range keys[:min(len(keys), mostNamed)] {
 		removal, _ := l.Removal(key)
-		notes = append(notes, fmt.Sprintf("%s is NOT removed: it has %d of %d signatures by the admins that this device knows",
-			l.Roster().Label(key), len(removal.Signers), removal.Needs))
+		notes = append(notes, fmt.Sprintf("%s %s: it has %d of %d signatures by the admins that this device knows",
+			l.Roster().Label(key), api.NotRemoved, len(removal.Signers), removal.Needs))
 	}
 	if len(keys) > 0 {
 		notes = append(notes, "tell the sender: if the order is complete there, an admin of longer standing adds to it with 'qmesh order DEVICE --key KEY'")

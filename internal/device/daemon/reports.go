@@ -27,21 +27,40 @@ func describeReport(r *roster.Roster, c reports.Claim) api.Report {
 	}
 }
 
+var errReporterRemoved = fmt.Errorf("%w: this device has been removed; report from another, or phone an admin", wire.ErrBarred)
+
 // reportable finds the one current member that a name means. A reporter has the device in mind
 // that went missing, so a name that a removed device once had means its present holder.
 func (d *Daemon) reportable(device string) (*roster.Member, error) {
 	v := d.View()
 	m, err := member(v.Roster, device)
-	if owned := d.personsDevices(device); err != nil && len(owned) == 1 {
-		m, err = owned[0], nil
+	if err != nil {
+		if meant := d.meantBy(device); len(meant) == 1 {
+			m, err = meant[0], nil
+		}
 	}
 	switch {
 	case v.IsBarred(v.Self):
-		return nil, fmt.Errorf("%w: this device has been removed; report from another, or phone an admin", wire.ErrBarred)
+		return nil, errReporterRemoved
 	case err != nil && len(policy.Candidates(v.Roster, device)) == 1, err == nil && v.IsBarred(m.Key):
 		return nil, fmt.Errorf("%.80s has been removed already; see 'qmesh receipts %[1]s'", device)
 	}
 	return m, err
+}
+
+// meantBy returns the members that a reporter may mean by a text: a device, or else a person's devices, or else the device that a host of that name became.
+func (d *Daemon) meantBy(text string) []*roster.Member {
+	r := d.View().Roster
+	if m, ok := policy.Identify(r, text); ok {
+		return []*roster.Member{m}
+	}
+	if len(policy.Keyed(r, text)) > 0 || len(ownedBy(r, text)) > 0 || strings.Contains(text, "@") { // ann.lee is not the host ann
+		return d.personsDevices(text)
+	}
+	if m, ok := r.ByName(roster.NameOfHost(text)); ok {
+		return []*roster.Member{m}
+	}
+	return nil
 }
 
 // personsDevices returns what a report may mean by some text, if that is a person's name and no device's. It leaves out gateways.

@@ -246,10 +246,10 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	}
 	unheard := d.mesh.Unheard()
 	s.Unheard = unheard.Seconds()
-	if len(s.Links) == 0 && hasCompany(v) && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
+	if touch := d.touch(v); touch == api.TouchNone && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
 		s.Warnings = append(s.Warnings, "this device is in touch with no other device, so it hears of no change; "+
 			"check its internet connection and firewall, or give it an address with 'qmesh peer'")
-	} else if unheard > overlay.Promise && !d.fleet.hearsMost() {
+	} else if touch == api.TouchSite {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("this device has had no news from enough of the hubs for %v, so it may have missed a removal; "+
 			"either several of those gateways are down, or its own site's internet connection is", unheard.Round(time.Second)))
 	}
@@ -270,6 +270,16 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	for _, name := range names(v.Roster, d.mux.Stats().Twins) {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("two daemons are using the key of %s, as happens when a disk is cloned; remove it and enrol each machine by itself", name))
 	}
+}
+
+func (d *Daemon) touch(v *view.View) api.Touch {
+	switch {
+	case len(d.mesh.Peers()) == 0 && hasCompany(v):
+		return api.TouchNone
+	case d.mesh.Unheard() > overlay.Promise && !d.fleet.hearsMost():
+		return api.TouchSite
+	}
+	return api.TouchAll
 }
 
 // missesItsPhones reports whether a gateway that was rebuilt may lack the keys that its phones know it by. The mesh never holds those.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/paste"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -45,7 +46,7 @@ those may have sealed something that this device has not seen.`,
 		for _, arg := range args {
 			var m *roster.Member
 			var err error
-			if pastedTokens(arg) == nil {
+			if paste.Orders(arg) == nil {
 				m, err = a.findDevice(r, arg)
 			} else {
 				m = new(roster.Member)

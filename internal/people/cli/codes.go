@@ -66,7 +66,7 @@ func (a *app) readCoded(csv string, log wire.Hash) (in codedInventory, err error
 	}
 	for i := range in.Rows {
 		if row := &in.Rows[i]; row.ByCode() {
-			row.Name = deviceName(row.Name)
+			row.Name = roster.NameOfHost(row.Name)
 			if err := check(row); err != nil {
 				in.Problems = append(in.Problems, inventory.Problem{Line: row.Line, Err: err})
 			}

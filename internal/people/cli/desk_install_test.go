@@ -43,7 +43,7 @@ func TestInstallingThePackageStartsWhatRemovingItStopped(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const starts = "systemctl start qmesh-guard.service qmesh-guard-watch.service\ninvoke start qmesh.service qmesh-desk.service qmesh-agent.service qmesh-failover.service\n"
+	const starts = "systemctl start qmesh-guard.service qmesh-guard-watch.service\ninvoke start qmesh.service qmesh-desk.service qmesh-agent.service qmesh-failover.service qmesh-directory.timer\n"
 	for name, c := range map[string]struct {
 		member, watching bool
 		want             string

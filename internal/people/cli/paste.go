@@ -2,7 +2,6 @@ package cli
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
 	"qmesh/internal/base/paste"
@@ -27,11 +26,6 @@ func pastedRequests(text string) []string {
 
 func pastedAdmins(text string) []string {
 	return paste.OfKind(text, func(kind string) bool { return kind == "admin" })
-}
-
-// pastedTokens finds what import takes.
-func pastedTokens(text string) []string {
-	return paste.OfKind(text, func(kind string) bool { return !slices.Contains([]string{"invite", "request", "admin"}, kind) })
 }
 
 // flagShape fits every flag, and of a token's pieces only a very short one.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/paste"
 	"qmesh/internal/base/wire"
 )
 
@@ -13,7 +14,7 @@ func TestATokenMayBeWrappedBeforeAHyphen(t *testing.T) {
 		token := wire.Token(prefix, []byte("\x00\xfb\xef\xbe and then some more of it"))
 		for _, cut := range []int{strings.Index(token, "----"), strings.Index(token, "----") + 3} {
 			pieces := []string{command, token[:cut], token[cut:], "--json", "--help"}
-			if got := pastedTokens(strings.Join(shieldWrapped(pieces), " ")); !slices.Equal(got, []string{token}) {
+			if got := paste.Orders(strings.Join(shieldWrapped(pieces), " ")); !slices.Equal(got, []string{token}) {
 				t.Errorf("%q holds %q", pieces, got)
 			}
 			var stderr strings.Builder

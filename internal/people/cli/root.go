@@ -127,7 +127,7 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.accessCommand(), a.visitsCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
-	addGroup(root, "A device is stolen", a.reportCommand())
+	addGroup(root, "A device is stolen", a.reportCommand(), a.pageCommand())
 	addGroup(root, "Admins", a.adminCommands()...)
 	addGroup(root, "Without the mesh", a.exportCommand(), a.importCommand(), a.peerCommand())
 	root.AddCommand(a.versionCommand())

@@ -19,6 +19,7 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/host/guard"
 	"qmesh/internal/device/service"
 	"qmesh/internal/network/directory"
@@ -48,10 +49,10 @@ func (a *app) serviceCommands() []*cobra.Command {
 		}),
 	}, &cobra.Command{
 		Use:    "stop",
-		Short:  "Stop the service for the uninstaller",
+		Short:  "Stop the service and any page, for the uninstaller",
 		Hidden: true,
 		Args:   operands(),
-		RunE:   a.unattended(func([]string) error { return service.Stop() }),
+		RunE:   a.unattended(func([]string) error { return errors.Join(service.EndWaiters(), service.Stop()) }),
 	}, &cobra.Command{
 		Use:    "unguard",
 		Short:  "Take the guards down for the uninstaller",
@@ -171,7 +172,7 @@ func (a *app) joinService(invitation, name, code string) error {
 	if err != nil {
 		return err
 	}
-	if id, err := store.LoadIdentity(a.state); err == nil && name != "" && deviceName(name) != id.Name {
+	if id, err := store.LoadIdentity(a.state); err == nil && name != "" && roster.NameOfHost(name) != id.Name {
 		return fmt.Errorf("this computer has already joined as %s; leave the name out", id.Name)
 	}
 	r, err := a.join(line, name, code, nil)

@@ -49,7 +49,7 @@ can reach. First have each admin run "qmesh keygen" and send you the .pub file.`
 			} else if o.Quorum <= n/2 || o.Quorum > n {
 				return usagef("--quorum must be a majority of the %s, from %d to %d", count(n, "admin"), n/2+1, n)
 			}
-			o.Name = deviceName(o.Name)
+			o.Name = roster.NameOfHost(o.Name)
 			log, err := daemon.Init(a.state, o)
 			if err != nil {
 				return occupied(err)
@@ -187,7 +187,7 @@ the code, which keeps it out of the list of processes.`,
 func (a *app) join(invitation, name, code string, endpoints []string) (roster.Request, error) {
 	id, _ := store.LoadIdentity(a.state) // joining reports what is wrong with it, or with an empty name
 	computer, _ := os.Hostname()
-	if name = deviceName(cmp.Or(name, id.Name, computer)); code == "" {
+	if name = roster.NameOfHost(cmp.Or(name, id.Name, computer)); code == "" {
 		return daemon.Join(a.state, invitation, name, endpoints)
 	}
 	return daemon.JoinWithCode(a.state, invitation, name, endpoints, code)
@@ -196,15 +196,6 @@ func (a *app) join(invitation, name, code string, endpoints []string) (roster.Re
 const codeHelp = "leave the request at the hubs, under this device's `CODE` from 'qmesh invite --csv'"
 
 const nameHelp = "name this device `DEVICE`; a host's name loses its capitals and its domain"
-
-// deviceName makes a name in the mesh of a host's, such as DESKTOP_7 or pc1.example.org.
-func deviceName(host string) string {
-	if _, err := netip.ParseAddr(host); err == nil {
-		return host // which is refused
-	}
-	name, _, _ := strings.Cut(host, ".")
-	return strings.ReplaceAll(strings.ToLower(name), "_", "-")
-}
 
 // readInvitation takes several arguments because a shell splits a wrapped line.
 func (a *app) readInvitation(args []string) (string, error) {

@@ -156,7 +156,7 @@ func (a *app) showImport(o api.Outcome, err error) error {
 
 // importArgs hands over the orders in a text, or else a file. It takes several arguments because a shell splits a wrapped line.
 func (a *app) importArgs(args []string, orders func([]string) (api.Outcome, error), other func(io.Reader) (api.Outcome, error)) (api.Outcome, error) {
-	if tokens := pastedTokens(strings.Join(args, " ")); len(tokens) > 0 {
+	if tokens := paste.Orders(strings.Join(args, " ")); len(tokens) > 0 {
 		return orders(tokens)
 	}
 	if len(args) > 1 {
@@ -183,7 +183,7 @@ func (a *app) importArgs(args []string, orders func([]string) (api.Outcome, erro
 	if err != nil {
 		return api.Outcome{}, err
 	}
-	if tokens := pastedTokens(text); len(tokens) > 0 && len(data) < maxText {
+	if tokens := paste.Orders(text); len(tokens) > 0 && len(data) < maxText {
 		return orders(tokens)
 	}
 	return other(bytes.NewReader(data)) // for the device to refuse

@@ -59,26 +59,26 @@ func Assets() fs.FS {
 // Handler serves the page and its data. The token must be too long to guess.
 func Handler(d Device, token string) http.Handler {
 	data := http.NewServeMux()
-	data.Handle("/data/status", answer(func(r *http.Request) (statusView, error) { return viewStatus(d.Status(r.Context())) }))
-	data.Handle("/data/devices", answer(func(r *http.Request) ([]deviceView, error) {
+	data.Handle("/data/status", Answer(func(r *http.Request) (statusView, error) { return viewStatus(d.Status(r.Context())) }))
+	data.Handle("/data/devices", Answer(func(r *http.Request) ([]deviceView, error) {
 		all, err := d.Devices(r.Context())
 		return viewDevices(all, r.FormValue("find")), err
 	}))
-	data.Handle("/data/seen", answer(func(r *http.Request) (seenView, error) { return viewSeen(d.Seen(r.Context())) }))
-	data.Handle("/data/waiting", answer(func(r *http.Request) (signer.Situation, error) { return d.Waiting(r.Context()) }))
-	data.Handle("/data/barred", answer(func(r *http.Request) ([]Barred, error) { return d.Barred(r.Context()) }))
-	data.Handle("/data/receipts", answer(func(r *http.Request) (receiptsView, error) {
+	data.Handle("/data/seen", Answer(func(r *http.Request) (seenView, error) { return viewSeen(d.Seen(r.Context())) }))
+	data.Handle("/data/waiting", Answer(func(r *http.Request) (signer.Situation, error) { return d.Waiting(r.Context()) }))
+	data.Handle("/data/barred", Answer(func(r *http.Request) ([]Barred, error) { return d.Barred(r.Context()) }))
+	data.Handle("/data/receipts", Answer(func(r *http.Request) (receiptsView, error) {
 		return viewReceipts(d.Receipts(r.Context(), r.FormValue("device")))
 	}))
-	data.Handle("/data/rules", answer(func(r *http.Request) (rulesView, error) {
+	data.Handle("/data/rules", Answer(func(r *http.Request) (rulesView, error) {
 		p, err := audit.Present(r.Context(), d)
 		if err != nil {
 			return rulesView{}, err
 		}
 		return viewRules(p, r.FormValue("find")), nil
 	}))
-	data.Handle("/data/access", answer((&inquirer{device: d}).ask))
-	data.Handle("/data/log", answer(func(r *http.Request) ([]api.Entry, error) {
+	data.Handle("/data/access", Answer((&inquirer{device: d}).ask))
+	data.Handle("/data/log", Answer(func(r *http.Request) ([]api.Entry, error) {
 		from, err := strconv.ParseUint(r.FormValue("from"), 10, 64)
 		if err != nil {
 			return nil, err
@@ -88,11 +88,12 @@ func Handler(d Device, token string) http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(Assets()))
-	mux.Handle("GET /data/", needToken(token, data))
-	return guard(mux)
+	mux.Handle("GET /data/", NeedToken(token, data))
+	return Guard(mux)
 }
 
-func answer[T any](get func(*http.Request) (T, error)) http.HandlerFunc {
+// Answer serves what get returns as JSON, and its error as text.
+func Answer[T any](get func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		v, err := get(r)
 		if err != nil {
@@ -104,23 +105,24 @@ func answer[T any](get func(*http.Request) (T, error)) http.HandlerFunc {
 	}
 }
 
-func needToken(token string, next http.Handler) http.HandlerFunc {
+// NeedToken refuses a request that lacks the token. No other site can send that header, since the browser would first ask for leave.
+func NeedToken(token string, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if token == "" || subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
-			http.Error(w, "open the whole link that 'qmesh console' printed", http.StatusUnauthorized)
+			http.Error(w, "open the whole link that qmesh printed", http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(w, r)
 	}
 }
 
-// guard refuses a request made to a DNS name, since whoever owns a name can point
+// Guard refuses a request made to a DNS name, since whoever owns a name can point
 // it at this port.
-func guard(next http.Handler) http.HandlerFunc {
+func Guard(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		host := (&url.URL{Host: r.Host}).Hostname()
 		if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
-			http.Error(w, "open the console by its IP address", http.StatusMisdirectedRequest)
+			http.Error(w, "open this page by its IP address", http.StatusMisdirectedRequest)
 			return
 		}
 		Isolate(w.Header(), "require-trusted-types-for 'script'")

@@ -1,0 +1,90 @@
+import { el, show } from "./dom.js";
+
+const byId = (id) => document.getElementById(id);
+const token = location.hash.slice("#token=".length);
+
+// An Ended means that the program behind the page has gone. Another user could take its port, so the page then asks no more.
+class Ended extends Error {}
+
+async function post(name, body, patience = 60_000) {
+  const response = await fetch(`data/${name}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(patience),
+  }).catch((error) => {
+    throw error.name === "TimeoutError" ? new Error("this computer does not answer") : new Ended();
+  });
+  if (response.status === 401) throw new Ended();
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+const verdict = ({ tone, heading, lines }) => el(`div.card.alert.${tone}`, el("h3", heading), (lines ?? []).map((line) => el("p", line)));
+const sentence = (clause) => `${clause.charAt(0).toUpperCase()}${clause.slice(1)}.`;
+
+function trouble(heading, error) {
+  if (!(error instanceof Ended)) return verdict({ tone: "bad", heading, lines: [sentence(error.message)] });
+  byId("forms").disabled = true;
+  return verdict({ tone: "warn", heading: "This page has closed", lines: ["Open qmesh again from the computer's menu."] });
+}
+
+async function watch() {
+  try {
+    const standing = await post("connection", {}, 10_000);
+    byId("whose").textContent = standing.name && `This computer is ${standing.name}`;
+    show("connection", verdict(standing));
+  } catch (error) {
+    show("connection", trouble("Not known", error));
+    if (error instanceof Ended) return;
+  }
+  setTimeout(watch, 2000);
+}
+
+// onSubmit shows in a container what act returns, and lets the form be sent only once at a time.
+function onSubmit(form, container, failure, act) {
+  byId(form).onsubmit = async (event) => {
+    event.preventDefault();
+    const button = byId(form).querySelector("button");
+    button.disabled = true;
+    show(container);
+    show(container, await act().catch((error) => trouble(failure, error)));
+    button.disabled = false;
+    byId(container).scrollIntoView({ block: "nearest" });
+  };
+}
+
+let chosen;
+
+function choose(device) {
+  chosen = device;
+  show("found");
+  byId("chosen").replaceChildren(el("span", `Report ${device.name}`, device.owner && `, which belongs to ${device.owner}`));
+  byId("report").hidden = false;
+  byId("reason").focus();
+}
+
+onSubmit("find", "found", "Nothing could be looked up", async () => {
+  byId("report").hidden = true;
+  show("reported");
+  const { devices, more } = await post("find", byId("whom").value);
+  if (devices.length === 0) {
+    return verdict({ tone: "warn", heading: "No device found", lines: ["Try part of the name. For someone from another site, give the whole of it. Otherwise phone an admin."] });
+  }
+  const offer = (d) => Object.assign(el("button.device", el("strong", d.name), el("span.muted", [d.owner, d.site].filter(Boolean).join(" · "))), { type: "button", onclick: () => choose(d) });
+  return [el("p.asked", "Choose the device that is missing:"), devices.map(offer), more > 0 && el("p.muted", `${more} more match, so give more of the name.`)];
+});
+
+onSubmit("report", "reported", "Not reported. Phone an admin", async () => {
+  const answer = await post("report", { device: chosen.key, reason: byId("reason").value });
+  byId("report").hidden = true;
+  return verdict(answer);
+});
+
+onSubmit("removal", "removed", "The message was not accepted", async () => {
+  const answer = await post("removal", byId("message").value);
+  byId("message").value = "";
+  return verdict(answer);
+});
+
+watch();
