@@ -134,8 +134,9 @@ func TestAHubSpreadsABurstBehindOrdersAndLosesNone(t *testing.T) {
 		t.Errorf("the hub sent %d of 700 at once, want 50 kB of them", n)
 	}
 	hub.send(gateway, packet.Urgent, append([]byte{packet.OrderKind}, make([]byte, 700)...))
-	if hub.count(packet.Urgent) != 1 {
-		t.Error("an order waited")
+	hub.send(gateway, packet.Notices, make([]byte, 700))
+	if hub.count(packet.Urgent) != 1 || hub.count(packet.Notices) != 1 {
+		t.Error("an order or its notice waited")
 	}
 	if w.wait(200 * time.Millisecond); hub.count(packet.Replica) < 300 || hub.count(packet.Replica) > 450 {
 		t.Errorf("it sent %d in 0.2 s, want 10 Mbit/s of them", hub.count(packet.Replica))

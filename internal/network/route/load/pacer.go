@@ -73,12 +73,19 @@ func (r *Pacer) holds(s event.Send) bool {
 	if isTunnels(p) || p.Type == packet.Link || r.peers.OnLAN(peers.Path{Hop: s.Hop}) {
 		return false
 	}
-	goesFirst := p.Lane() == packet.OrderLane || p.Size() <= smallDatagram || p.Channel == packet.Probes && p.Type == packet.Message
-	if hasRoom := len(r.waiting) == 0 && r.queue.roomAt() <= now; hasRoom || goesFirst {
+	if hasRoom := len(r.waiting) == 0 && r.queue.roomAt() <= now; hasRoom || goesFirst(p) {
 		r.queue.addFirst(now, costOf(&s))
 		return false
 	}
 	p.Body, p.Relays = slices.Clone(p.Body), slices.Clone(p.Relays) // they may lie in a reader's buffer
 	r.waiting, r.bytes = append(r.waiting, s), r.bytes+costOf(&s)
 	return true
+}
+
+// goesFirst holds for orders, for the notice of one to a device that it removes, and for what is timed or small.
+func goesFirst(p *packet.Packet) bool {
+	if p.Type == packet.Message && (p.Channel == packet.Notices || p.Channel == packet.Probes) {
+		return true
+	}
+	return p.Lane() == packet.OrderLane || p.Size() <= smallDatagram
 }
