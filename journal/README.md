@@ -82,6 +82,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [spare-ways](spare-ways.md) | How does a relayed flow outlive its hub, without waiting for a timeout? |
 | [crowds](crowds.md) | How does a whole site ask after one gateway or server without burying it? |
 | [busy-servers](busy-servers.md) | How do thousands of clients tell a late server from a broken path, and leave a dead relay together? |
+| [restarting-a-server](restarting-a-server.md) | What bounds the return of 10,000 clients after a restart, and who repeats a lost message? |
 | [late-packets](late-packets.md) | How does an overloaded daemon deliver nothing late, and a paused one lose nothing? |
 | [floods](floods.md) | How do checks and other members' packets get past a flood? |
 | [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
@@ -124,6 +125,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [slow-paths](slow-paths.md) | How do relays, the TCP fallback and userspace mode get batching, and how is a relay shared? |
 | [slow-links](slow-links.md) | How does a tunnel learn a modem's rate, without being starved by jitter or a rival? |
 | [lossy-links](lossy-links.md) | Why do far paths get both parity and repeats, and how is loss told from congestion? |
+| [trains-and-budgets](trains-and-budgets.md) | Which small changes to the data path paid, and what bounds its ratios to Nebula? |
 | [choosing-routes](choosing-routes.md) | How does a tunnel leave a slow or lossy route, without flapping or idle traffic? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
 | **Tools and tests** | |

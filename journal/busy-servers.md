@@ -58,7 +58,7 @@ Every figure is one run, while other work kept over 100 threads runnable on the 
 | with the turn, 10,000 on eight | 0.81; 1.5 | 2.5 s | 1.9 s | **3.9; 9.3 s** |
 
 **The restart misses 3 s.** Two more runs gave 4.8; 9.5 s and, when the server got only one core, 11.8; 14 s. In the first, the server used under 3 of its 8 cores. One goroutine reads all probes and another all handshakes, and each derives a pair's key as it goes. They took 6.7 s of processor time between them, of which the keys were 1.0 s and sending 2.7 s.
-So they got through about 12,000 probes a second, while 27,000 came in the first second, and each client's answer to its challenge waited behind those. Reading a lane on several cores is the next step.
+So they got through about 12,000 probes a second, while 27,000 came in the first second, and each client's answer to its challenge waited behind those. [A later entry](restarting-a-server.md) found four more causes, and mends them.
 
 **A shorter queue for probes was not taken.** With a patience of 1 s in place of 8, one run left nearly every client silent for all 10 s. So did the next run with 8 s, on a machine that was as full, so that proves nothing.
 But a client's answer shares the queue with its questions, and is the one probe that nobody repeats. An earlier patience of 2 s had been lengthened for that reason. Sending fewer probes shortens the queue without losing answers.

@@ -69,6 +69,9 @@ These are the Mbit/s of a CUBIC flow outside the mesh, which had a start of 15 s
 The last two rows drop a sender's bursts and show no queue, and the repairs there raised the bytes sent to 1.6 to 2.0 times the data. The ceiling of 7% came from that. With it they were 1.4 to 1.5 times,
 and the outside flow got 2.1 to 2.4 and 1.8 to 2.6. Those runs had no control beside them and the machine was calmer, so the share there is not proved. A shallow buffer that loses less than the ceiling looks just like a lossy line.
 
+Run again beside `--uplink off`, three times each, **the outside flow still loses about a fifth.** It got 2.1 to 2.9 Mbit/s against 2.7 to 3.5 on the first of those lines, and 2.5 to 3.0 against 2.9 to 4.0 on the second.
+The tunnel gained nothing by that: it carried 1.2 to 1.6 Mbit/s against 1.4 to 2.5. So a next step is to stop repairs that do not raise the rate.
+
 A call's median delay was 3 to 22 ms over the line's, and its p95 54 to 192 ms. Beside the same upload on a clean line the p95 is about 220 ms, from the end of slow start.
 
 ## What a clean line pays
@@ -85,6 +88,6 @@ A block of 64 takes 0.1 ms to encode and 0.17 ms to rebuild.
 ## Still open
 
 - A loss before the first probe, in about the first ten packets, reaches TCP. So does the first loss after 2,000 clean packets. Either costs the study some seconds.
-- When a path's MTU fell in mid-transfer, a tester saw TCP silent for 6.3 s, and once for 15 s, against 4.2 to 4.9 s without repair. The cause was not traced. Held segments may raise TCP's timeout.
+- The stall after a path's MTU fell had [another cause](bugs/tcp-stalls-when-a-far-path-narrows.md).
 - The test on real daemons failed once in 14 runs, when benchmarks at a higher priority shared its cores. TCP saw nearly every loss. Starved daemons probably made a queue stand, but nine starved runs did not repeat it.
 - A sender's 32 MiB of kept messages last a satellite's round trip up to about 150 Mbit/s in all. Beyond that only parity works.
