@@ -152,6 +152,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [swarm](swarm.md) | How can 32 cores play real hubs among 100,000 devices, and what do today's hubs cost? |
+| [starting-100000](starting-100000.md) | What held up the last lease among 100,000 devices, and what does a caller cost its hub? |
 | [judging-in-place](judging-in-place.md) | How is a run of 100,000 judged when no machine can hold its record? |
 | [timing-a-large-run](timing-a-large-run.md) | How does one run of 100,000 say where its time went, and what did the lab itself cost? |
 | [independent-check](independent-check.md) | Do the promises hold on TUN behind real NAT, and are the tests that their authors changed still strict? |

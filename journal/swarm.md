@@ -32,7 +32,7 @@ A whole daemon holds about 27 MiB, so 100,000 cannot fit. A packed one is the re
 The prototype put switches in the product, to share signatures, rosters and authority entries. The first two already had a seam for the simulator. The third is one more edit in the overlay.
 The product gained only a counter of the orders that it sends.
 
-A packed device holds about 0.4 MB of heap and 0.13 MB of stacks. The largest part is quic-go's listener, at 114 kB. Leaving that out would need a switch, and only lone devices could do without it.
+A packed device held about 0.4 MB of heap and 0.13 MB of stacks. The largest part was quic-go's listener, at 114 kB, [until it was made smaller](#fitting-100000).
 
 ## The baseline
 
@@ -56,8 +56,20 @@ CI's run, on 32 busy cores, took 91 s in place of 299 s and gave nearly the same
 `health-system-leavers` removes 300 devices, and one more a second later. The theft took 3.7 s, against a target of 1 s, and the 300 took 8.1 s.
 Before the kernel's stamps were mended, a similar run, in which two hubs had also died, gave 5.8 s and over 16 s.
 
-**All 100,000 have not been played.** `health-system` was given 44 GiB, and used that up after 1.7 s, with about 85% of the devices started. That took 4,800 s of processor.
-By arithmetic, the packs need 55 to 70 GiB. That leaves about 350 MiB for each of 140 hubs on a machine of 128 GiB, and real hubs have peaked at twice that.
-The run also spends most of its time in the start, so expect an hour or more on 32 cores until the hubs' design changes.
+## Fitting 100,000
 
-A scenario has at most 130,000 devices, and the emulated network 131,072 hosts. Both must grow for a swarm of 250,000.
+At first `health-system` used up 44 GiB after 1.7 s, with about 85% of the devices started. All 100,001 now fit in 59 GiB, with the garbage that the packs are allowed, and a tenth in 8.2 GiB where it took 14.
+
+| change | why |
+|---|---|
+| neighbours in one pack link by a pipe | The end of a QUIC link takes about 50 kB and a TLS handshake, and a LAN loses nothing. A device that a step may part from its neighbours keeps QUIC, so the pipe needs no faults |
+| QUIC's listener opens at the first call | Its queue was 100 kB of each device. Go takes no overlay in its module cache, so package `links` imports a stand-in |
+| a pack's heap is on huge pages | Each device finds nothing of its own in the caches |
+| a pack's timers wait until it has no other work | Each timer that was brought forward cost a pass over all the others, 6% of the time |
+| [the product ranks its hubs once](starting-100000.md#work-that-grew-as-a-product) | That was 40% of the time |
+
+They were not timed apart, and the machine's other load changed too much to time them together. **The swarm is still slow.** A profile of a pack is now flat.
+On about eight cores, the start of 100,001 took 15 minutes, a calm second about 25 s, and one removal about 3 minutes. So the thirty removals of `health-system` would take about three hours, and it has not been played to its end.
+Cutting each site to five devices keeps the hubs' load, at about a fifth of the cost. [The results](starting-100000.md) are in an entry of their own.
+
+A scenario has at most 130,000 devices, and the emulated network 2,048 sites of over seven hosts. A log has at most 200,000 members, so those caps were not raised for 250,000.

@@ -24,16 +24,17 @@ devices:
 traffic:
   - {kind: probes, from: [all, "!home*", "!road*"], flows: 1200, every: 1s, busy: 2}
   - {kind: probes, from: ["home*", "road*"], to: "town*-4", flows: 200, every: 1s, busy: 2}
+# The first step waits for the start to die down.
 steps:
-  - {at: 1s, do: sample, label: calm}
-  - {at: 1s, do: remove, on: &thieves [laptops, "!*-[1-4]"], pick: 1}
-  - {at: 6s, do: sample, label: faults}
-  - {at: 6s, do: kill, on: [town1-gateway, forwarded1-gateway]}
-  - {at: 6s, do: pause, on: forwarded2-gateway, for: 3s}
-  - {at: 6100ms, do: remove, on: *thieves, pick: 1}
-duration: 22s
+  - {at: 7s, do: sample, label: calm}
+  - {at: 7s, do: remove, on: &thieves [laptops, "!*-[1-4]"], pick: 1}
+  - {at: 12s, do: sample, label: faults}
+  - {at: 12s, do: kill, on: [town1-gateway, forwarded1-gateway]}
+  - {at: 12s, do: pause, on: forwarded2-gateway, for: 3s}
+  - {at: 12100ms, do: remove, on: *thieves, pick: 1}
+duration: 28s
 swarm:
   phases:
-    start: {hub_messages: 70000, hub_kb: 14000}
-    calm: {hub_messages: 20000, hub_kb: 6200, hub_copies: 1000}
-    faults: {hub_messages: 43000, hub_kb: 9000, hub_copies: 1000}
+    start: {hub_messages: 70000, hub_kb: 13300}
+    calm: {hub_messages: 18500, hub_kb: 5600, hub_copies: 950}
+    faults: {hub_messages: 43000, hub_kb: 8700, hub_copies: 900}
