@@ -52,7 +52,7 @@ The shares are from profiles before each change. None was timed afterwards by it
 ## Still in the way
 
 - **Gateways × hubs.** A gateway that finds a first choice silent names other hubs, so its record is news, and floods all 140. At a start most do, since the hubs start too. That was 0.6 MB each way at a thin hub, and 2.5 MB over the start and four faults. It could be left out where the usual hub is silent to all.
-- **A wide hub that resumes after a freeze** takes its callers' queued checks for a sign that they lack an order. It then repeats the order at each timeout, while their answers wait in its own socket. That came to 42,000 copies, three cores and 660 MiB, for about 7 s. Time that a datagram waits in the hub's own queue should not count against its sender.
+- **A wide hub that resumes after a freeze** takes its callers' queued checks for a sign that they lack an order. It then repeats the order at each timeout, while their answers wait in its own socket. That came to 42,000 copies, three cores and 660 MiB, for about 7 s. A hub's timeouts now follow its own lag, but this run has not been repeated.
 - **Every device asks all its hubs for a lease,** since a confirmation takes longer than its patience. So a hub sends about three times the grants that are needed.
 - **A link is most of a hub's memory.** One with 1,500 links had 37 MB of stacks, for three goroutines each.
-- **250,000 devices cannot be members.** A log holds at most 200,000.
+- **250,000 devices cannot be members.** A log holds at most 200,000. `hubs-of-250000` has their hubs' load, with 30 hubs of four cores and about 7,000 callers each. It used up its 55 GiB at 5 s, when no device had a lease. The hubs were then using 3.2 cores and 600 MiB each. That is not traced.
