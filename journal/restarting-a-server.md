@@ -50,6 +50,7 @@ I did not time the first four rules apart at this size. With 2,500 clients on tw
 - **More cores for keys would be enough.** They gained a quarter. Seven helpers only made a longer queue at the lock, and the server took only 9,000 probes a second.
 - **A profile would show the limit.** It showed much time in the function that holds the lock, but most of that is sending, after the lock is released. Time spent waiting to be woken is in no profile.
 - **The benchmark's clients were innocent.** They share one process, whose collector can stall them all for 0.5 s. It now collects before each event, though the gain from that is within the noise.
+- **A keepalive for any packet on an unknown session is harmless.** Its receiver takes it for an acknowledgement, so a relay could have drawn them with junk while it withheld the data. Only a new session that the peer has never used gets one.
 - **One backlog would do.** Readers keep it full, so every handshake that was to leave fell back to the lock. Departures now have their own.
 - **The server could time its queue by first probes alone.** Once it had read them all it forgot the lag, and asked again at every packet. Answers to its challenges carry their own time, so they count too.
 

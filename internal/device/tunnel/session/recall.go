@@ -26,11 +26,11 @@ func (t *Table) Recall(from wire.Key) {
 	}
 }
 
-// recall starts a handshake, or else invites one. If there is a session, the peer may have missed our first packet on it.
+// recall starts a handshake, or else invites one. If the peer has yet to use a session of ours, it may have missed our first packet on that.
 func (p *Peer) recall(now time.Duration) {
 	t, answered := p.table, p.unproven.Load()
 	switch s := p.Current(now); {
-	case s != nil && s.ours && now-s.made >= recallGap/2:
+	case s != nil && s.awaitsPeer(now) && now-s.made >= recallGap/2:
 		p.keepalive(now)
 	case s != nil, t.initiations.has(p.key):
 	case answered != nil && now-answered.made < recallGap/2: // its packet left before our response came

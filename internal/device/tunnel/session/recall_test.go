@@ -101,3 +101,18 @@ func TestOneMembersRepeatsCrowdOutNoOthersInitiation(t *testing.T) {
 		}
 	})
 }
+
+// Its peer would take a keepalive for proof that its data arrives, which a relay that withholds data could then fake.
+func TestAForgedPacketDrawsNoKeepaliveOnASessionInUse(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		server, clients := serverOf(t, 1)
+		Stream(server, clients[0])
+		Stream(clients[0], server)
+		time.Sleep(2 * wg.KeepaliveTimeout)
+		before := clients[0].Acks.Load()
+		server.Sessions().Recall(clients[0].Member.Key)
+		if time.Sleep(time.Second); clients[0].Acks.Load() != before {
+			t.Error("it drew one")
+		}
+	})
+}

@@ -33,6 +33,11 @@ type Session struct {
 
 func (s *Session) ends() time.Duration { return s.made + wg.RejectAfterTime }
 
+// awaitsPeer reports whether we have just asked for it, and nothing has come on it. The first packet starts its tally.
+func (s *Session) awaitsPeer(now time.Duration) bool {
+	return s.ours && s.tallyAt.get() == 0 && now-s.made < patience
+}
+
 func (s *Session) needsRenewal(now, age time.Duration) bool {
 	return s.ours && now-s.made >= age-s.peer.early
 }
