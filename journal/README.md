@@ -71,6 +71,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [hubs-at-scale](hubs-at-scale.md) | Which hubs get the work among 100,000 devices, and what does a start cost them? |
 | [who-uses-which-hub](who-uses-which-hub.md) | What must a device learn about the hubs, and how few links can it keep? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
+| [the-last-of-100000](the-last-of-100000.md) | How likely is the worst of 20 cut-offs to miss its target, and what follows a removal? |
+| [packing-lists](packing-lists.md) | How does an order against 300 devices fit two datagrams? |
 | [mass-removal](mass-removal.md) | How does a removal of 5,000 devices cross rural uplinks? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [append-only](append-only.md) | How does a commit take one sync, with damage still told from a torn write? |
