@@ -54,6 +54,9 @@ The last row cut a hub's copies from 1,415 to 906, but its times are within the 
 
 An order of two datagrams would overflow a thin hub's router, so each of its turns goes in two waves. That was not timed by itself.
 
+With all of that, at 9e7cdad8, the 10,000 devices of `health-system-leavers` barred the 300 in **0.76 s** and the theft in **0.86 s**, in one run. The entry took 6.2 s, where it had taken 12.8.
+A swarm of `retired-tablets`, with each removal's signatures given at once, took 0.36 and 0.25 s. I did not run its real daemons.
+
 ## What is left
 
 **The 5,000 take three times their limit.** One packed copy for each link is 1.9 s of a hub's uplink, so about 2.5 s should do. The hub of 1 Gbit/s does serve its callers in about that time.

@@ -27,6 +27,9 @@ These are the chances that the worst of 20 removals misses its target. They are 
 
 In the swarm of `experiments/spread/six-hubs.yaml`, eight calm removals took 0.46 to 0.74 s before these changes. The two slowest were at satellite sites.
 
+A swarm of `co-op-rural-faults` with six devices at each site had 14 gateways die, five sites change address, and two be cut off. Five removals took 0.38 to 0.50 s.
+The sixth took **1.1 s**, since seven sites had lost UDP 0.1 s before it and had to dial TCP. That run had no liars, and is no repeat of the 3.2 s on 9,800 daemons.
+
 ## Options
 
 | option | why not |
