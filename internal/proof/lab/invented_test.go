@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/core/view"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -114,6 +115,8 @@ func (v invention) remove(s scenario.Step, position uint64, own []string) {
 		v.add(barred, record.Barred, name, record.Event{Peer: thief})
 		v.add(barred+50*time.Millisecond, record.Saved, name, record.Event{Peer: thief})
 		v.add(barred+100*time.Millisecond, record.Saved, name, record.Event{Position: position, Hash: hash})
+		v.add(barred-time.Second, record.Kind(view.Waiting), name, record.Event{Peer: thief})
+		v.add(barred+400*time.Millisecond, record.Kind(view.Rotated), name, record.Event{})
 		v.add(barred+400*time.Millisecond, record.Accepted, name, record.Event{Position: position, Hash: hash})
 	}
 	v.add(plan.Duration+2*time.Second, record.Listed, own[0], record.Event{Position: position, Hash: hash, Names: []string{id}})

@@ -24,10 +24,15 @@ func Judge(ctx context.Context, g *machines.Group, own *record.Record, progress 
 	progress("judging this machine's %d events", len(own.Events))
 	x, part := exchange{ctx: ctx, Group: g, progress: progress, lost: make([]bool, len(g.Machines))}, check.NewPart(own)
 	err := x.offer(machines.Outline, part.Outline().Write)
-	for machine, excerpt := range part.Excerpts(gather(x, machines.Outline, record.Read)) {
+	outlines := gather(x, machines.Outline, record.Read)
+	progress("the others' outlines have %d events", countEvents(outlines))
+	for machine, excerpt := range part.Excerpts(outlines) {
 		err = errors.Join(err, x.offer(machines.Excerpt(machine), excerpt.Write))
 	}
-	findings := part.Judge(gather(x, machines.Excerpt(g.Index), record.Read))
+	excerpts := gather(x, machines.Excerpt(g.Index), record.Read)
+	progress("their excerpts have %d", countEvents(excerpts))
+	findings := part.Judge(excerpts)
+	progress("this machine's devices are judged")
 	if g.Index != 0 {
 		err = errors.Join(err, x.offer(machines.Findings, func(w io.Writer) error { return gob.NewEncoder(w).Encode(findings) }))
 		return new(part.Report()), err
@@ -40,6 +45,15 @@ func Judge(ctx context.Context, g *machines.Group, own *record.Record, progress 
 		part.Add(machine, others[machine])
 	}
 	return new(part.Report()), err
+}
+
+func countEvents(records []*record.Record) (n int) {
+	for _, r := range records {
+		if r != nil {
+			n += len(r.Events)
+		}
+	}
+	return n
 }
 
 type exchange struct {

@@ -192,3 +192,16 @@ func TestAMachineThatGivesNoRecordFailsTheRun(t *testing.T) {
 		t.Errorf("the report has %q", problems)
 	}
 }
+
+// Every machine reads every outline. Among 100,000, one more event for each device and removal would be three million.
+func TestAnOutlineHoldsNothingOfAnOrdinaryDevice(t *testing.T) {
+	t.Parallel()
+	plan := must(must(scenario.Decode([]byte(`{sites: [{name: clinic, count: 9, devices: 6}], steps: [{at: 5s, do: remove, on: clinic4-2}]}`))).Plan())
+	l := &Lab{Plan: plan, machine: plan.Share(3), options: Options{Machines: wan.Loopback(3)}}
+	must(0, l.makeHistory(nil, false))
+	for _, e := range check.NewPart(invent(l, l.emptyRecord().Header, 1)).Outline().Events {
+		if e.Device != "" && e.Kind != record.Listed {
+			t.Fatalf("it holds %+v", e)
+		}
+	}
+}

@@ -112,6 +112,9 @@ func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 		return nil, nil, err
 	}
 	s.offerProfiles()
+	if err := summarise(l.options, r, nil); err != nil { // in case the judging never ends
+		return r, nil, err
+	}
 	report, err = Judge(ctx, s.group, r, l.options.Progress)
 	err = errors.Join(err, summarise(l.options, r, report))
 	if o.Index != 0 {

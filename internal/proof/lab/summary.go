@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/proof/lab/check"
@@ -26,20 +27,25 @@ const SummaryDir = "summary"
 const maxSummary, maxLogEnd, maxSlowLogs = 220_000, 24 << 10, 8
 
 // summarise writes a machine's report, load and logs, and as many of its profiles as there is then room for.
+// With no report yet, it gives the times of the bars.
 func summarise(o Options, own *record.Record, report *check.Report) error {
 	dir, room := filepath.Join(o.Dir, SummaryDir), maxSummary
-	err := os.MkdirAll(dir, 0o700)
+	err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
 	add := func(name string, content []byte) {
 		if len(content) > 0 && len(content) <= room {
 			err, room = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o600)), room-len(content)
 		}
 	}
 	here := lists.Filter(own.Devices, func(d record.Device) bool { return d.Machine == o.Index })
-	if o.Index == 0 { // its report covers the whole run
+	switch {
+	case report == nil:
+		report = new(check.Report)
+		add("bars.tsv", []byte(barTable(own.Events)))
+	case o.Index == 0: // its report covers the whole run
 		room *= 2
 		add("report.txt", []byte(report.String()))
 		add("time.txt", []byte(report.Breakdown()))
-	} else {
+	default:
 		add("report.txt.gz", packed(report.String()+"\n"+report.Breakdown()))
 	}
 	add("load.tsv.gz", packed(loadTable(own.Events)))
@@ -57,6 +63,31 @@ func packed(text string) []byte {
 	_, _ = packer.Write([]byte(text)) // a bytes.Buffer never fails
 	_ = packer.Close()
 	return file.Bytes()
+}
+
+// barTable says when a machine's devices barred each key, in microseconds on the clock of machine 0.
+func barTable(events []record.Event) string {
+	var offset time.Duration
+	for _, e := range record.Measurements(events) {
+		offset = e.Offset.By
+	}
+	bars, seen := map[string][]record.Event{}, map[[2]string]bool{}
+	for _, e := range events {
+		if pair := [2]string{e.Device, e.Peer}; e.Kind == record.Barred && !seen[pair] {
+			seen[pair], bars[e.Peer] = true, append(bars[e.Peer], e)
+		}
+	}
+	var table strings.Builder
+	table.WriteString("removed\tdevices\tfirst\thalf\t90%\t99%\tlast\tat\n")
+	for _, name := range slices.Sorted(maps.Keys(bars)) {
+		all := bars[name]
+		fmt.Fprintf(&table, "%s\t%d\t", name, len(all))
+		for _, percent := range []int{0, 50, 90, 99, 100} {
+			fmt.Fprintf(&table, "%d\t", all[(len(all)-1)*percent/100].At.Add(offset)/1000)
+		}
+		fmt.Fprintln(&table, all[len(all)-1].Device)
+	}
+	return table.String()
 }
 
 // loadTable has a line for each second of the machine, and of each of its hubs and servers.

@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"time"
 
 	"qmesh/internal/proof/lab/record"
 )
@@ -10,6 +11,8 @@ import (
 // A network is who could reach whom, by the lab's faults alone.
 type network struct {
 	cuts []*cut
+	// cutsOf holds the real ones by their two machines, since one that stalls makes hundreds, and the scenario's under planned.
+	cutsOf map[[2]int][]*cut
 	// groups holds one device of each group.
 	groups []*device
 	// severed[a][b] is when packets from group a to group b were lost.
@@ -24,6 +27,8 @@ type network struct {
 	// seated holds the sealers of each regime.
 	seated map[*regime][]*device
 }
+
+var planned = [2]int{-1, -1}
 
 // A cut is one partition.
 type cut struct {
@@ -41,13 +46,18 @@ func set[T comparable](items []T) map[T]bool {
 }
 
 func (w *world) takeCut(t record.Time, f *record.Fault) {
+	between := planned
+	if len(f.Machines) == 2 {
+		between = [2]int(f.Machines)
+	}
 	if f.Effect == record.Cut {
-		w.cuts = append(w.cuts, &cut{period{t, forever}, f, set(f.On), set(f.To)})
+		c := &cut{period{t, forever}, f, set(f.On), set(f.To)}
+		w.cuts, w.cutsOf[between] = append(w.cuts, c), append(w.cutsOf[between], c)
 		return
 	}
-	for _, c := range w.cuts {
+	for _, c := range w.cutsOf[between] {
 		same := len(f.On) == len(c.on) && !slices.ContainsFunc(f.On, func(name string) bool { return !c.on[name] })
-		if c.period.to == forever && slices.Equal(f.Machines, c.fault.Machines) && (len(f.On) == 0 || same) {
+		if c.period.to == forever && (len(f.On) == 0 || same) {
 			c.period.to = t
 		}
 	}
@@ -66,26 +76,32 @@ func (w *world) apart(a, b *device) periods {
 	return slices.Concat(w.severed[a.group][b.group], w.severed[b.group][a.group])
 }
 
-// sortCuts parts the scenario's cuts from the real ones, of which a machine that stalls makes hundreds.
-func (w *world) sortCuts() (planned []*cut, between map[[2]int][]*cut) {
-	between = map[[2]int][]*cut{}
-	for _, c := range w.cuts {
-		if m := c.fault.Machines; len(m) == 2 {
-			between[[2]int(m)] = append(between[[2]int(m)], c)
-		} else {
-			planned = append(planned, c)
-		}
+// Past mostExactCuts, real cuts are taken to begin and end on a heartbeat, as each moment at which one does takes milliseconds to work out.
+const mostExactCuts, heartbeat = 500, record.Time(200 * time.Millisecond)
+
+// coarsenRealCuts only shortens them, so they excuse no more.
+func (w *world) coarsenRealCuts() {
+	if len(w.cuts)-len(w.cutsOf[planned]) <= mostExactCuts {
+		return
 	}
-	return planned, between
+	for _, c := range w.cuts {
+		if c.fault.Machines == nil {
+			continue
+		}
+		if c.period.to != forever {
+			c.period.to -= c.period.to % heartbeat
+		}
+		c.from = min(c.from+heartbeat-c.from%heartbeat, c.period.to)
+	}
 }
 
 func (w *world) mapNetwork() {
-	planned, between := w.sortCuts()
+	w.coarsenRealCuts()
 	w.severed, w.stranded = make([][]periods, len(w.groups)), make([][]periods, len(w.groups))
 	for a, from := range w.groups {
 		w.severed[a], w.stranded[a] = make([]periods, len(w.groups)), make([]periods, len(w.groups))
 		for b, to := range w.groups {
-			for _, c := range slices.Concat(between[[2]int{from.Machine, to.Machine}], planned) {
+			for _, c := range slices.Concat(w.cutsOf[[2]int{from.Machine, to.Machine}], w.cutsOf[planned]) {
 				if a != b && c.blocks(from, to) {
 					w.severed[a][b] = append(w.severed[a][b], c.period)
 				}
@@ -108,10 +124,9 @@ func (w *world) formGroups() {
 		cuts    string
 	}
 	numbers := map[sides]int{}
-	planned, _ := w.sortCuts()
 	for _, d := range w.devices {
 		var marks []byte
-		for _, c := range planned {
+		for _, c := range w.cutsOf[planned] {
 			switch {
 			case c.on[d.Name]:
 				marks = append(marks, 'o')

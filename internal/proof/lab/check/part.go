@@ -41,20 +41,27 @@ func isTraffic(e *record.Event) bool {
 	return e.Kind == record.Sent || e.Kind == record.Heard || e.Kind == record.Transferred
 }
 
-// plentiful holds the kinds that grow with the devices or with time. All others go into an outline.
-var plentiful = map[record.Kind]bool{
-	record.Sent: true, record.Heard: true, record.Transferred: true,
-	record.Received: true, record.Barred: true, record.Saved: true, record.Accepted: true, record.Leased: true, record.Lapsed: true, record.CatchingUp: true,
-	record.Started: true, record.Sampled: true, record.Inspected: true, record.Loaded: true, record.Alive: true,
-	record.Ready: true, record.Burst: true,
-}
+// rare holds the kinds that go into an outline, and plentiful those that grow with the devices or with time.
+// No rule reads any other kind at another machine's device, so those stay where they are.
+var (
+	rare = set([]record.Kind{
+		record.Faulted, record.Ran, record.Began, record.Ended, record.Crashed, record.Unstarted, record.NotRun, record.Failed, record.Late,
+		record.Capped, record.Budgeted, record.Deadline, record.Blackout, record.KeyLent, record.VotesLent, record.Listed, record.Offered,
+		record.Frozen, record.Thawed, record.Quarantined, record.Released,
+	})
+	plentiful = set([]record.Kind{
+		record.Sent, record.Heard, record.Transferred,
+		record.Received, record.Barred, record.Saved, record.Accepted, record.Leased, record.Lapsed, record.CatchingUp,
+		record.Started, record.Sampled, record.Inspected, record.Loaded,
+	})
+)
 
 // Outline shares memory with the machine's record, so write it out before the next step.
 func (p *Part) Outline() *record.Record {
 	outline := &record.Record{Header: record.Header{Version: record.Version}, Events: record.Measurements(p.own.Events)}
 	partners := map[string]bool{}
 	for _, e := range p.own.Events {
-		if !plentiful[e.Kind] {
+		if rare[e.Kind] {
 			outline.Events = append(outline.Events, e)
 		} else if (e.Kind == record.Heard || e.Kind == record.Transferred) && !p.owns(e.Peer) {
 			partners[e.Peer] = true

@@ -93,6 +93,7 @@ func newWorld(r *record.Record, lead bool, owns func(name string) bool) *world {
 // sketch reads the faults, the commands and the log.
 func sketch(r *record.Record, lead bool, owns func(name string) bool) *world {
 	w := &world{Header: r.Header, lead: lead, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, byKey: map[string]*device{}, loadsOf: map[int][]*record.Event{}, loose: map[string]record.Time{}}
+	w.cutsOf = map[[2]int][]*cut{}
 	for _, info := range r.Devices {
 		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}, probed: map[*device]bool{}}
 		if d.Joining {
