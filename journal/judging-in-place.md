@@ -43,6 +43,8 @@ On three real processes, the merged report was the same, to the byte, as that of
 The busiest machine's findings stand for those of all the others there, and nothing crosses a network. A late bar that is planted on it reaches the report at each size.
 What still grows with the mesh is the starts and samples, which every machine gets. Each further `sample` of all devices adds 100,000 events.
 
+Those records lacked two kinds of event that real daemons write, which [lost the first real run](timing-a-large-run.md#the-first-run-of-100000-was-lost).
+
 ## The lab's own share
 
 - **Cores.** Daemons that share cores all wake at a removal. That stalled a server, and made an approval take 1.2 s in place of 0.15 s.

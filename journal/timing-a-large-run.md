@@ -38,7 +38,7 @@ The report now says so in those words, and the daemon logs that reader's stack.
 | the large site started in 57 s, and the others in 28 | each of 3,000 devices greets all the others | such a device weighs up to double when sites are shared out | not measured by itself |
 | judging on machine 0, at 100,000 | a map entry for each device and removal, a stable sort of large events, and all samples sent to all | only machine 0 gets every sample | 21 s became 13 |
 | judging after one machine stalls for 2 s | that makes 510 cuts, and the reach between 256 machines was worked out anew at each | plain bit sets, and the sealers sorted once | four stalls cost 45 s, and then 11 |
-| 163 s of judging, among 30,000 | 95 machines waited for one starved machine | stop the daemons first, and begin no database after 5 s | not measured by itself |
+| 163 s of judging, among 30,000 | I blamed one starved machine, and missed the cause below | stop the daemons first, and begin no database after 2 s | not measured by itself |
 
 The times of judging are single runs on invented records, on four shared cores. A slow machine now reads fewer databases than its 100, but no fewer than it has cores.
 
@@ -46,6 +46,27 @@ The times of judging are single runs on invented records, on four shared cores. 
 The report gives each cut-off again without the devices of starved machines instead. The verdicts still count every device.
 
 The worst machine had also given seven cores to a hub and its servers, and ran 45 daemons, the lab and the kernel's networking on the eighth. Such a machine now takes no other site.
+
+## The first run of 100,000 was lost
+
+It started and played all its steps. Then all 253 machines computed for 345 s, until they were killed, and none had saved its summary.
+
+Events were sent to every machine unless their kind was on a list of plentiful ones. Daemons also announce `rotated` and `waiting`, which no rule reads, so they were on no list.
+By the logs of the run of 30,000 that is at least 36 for each device, and so 3.6 million for every machine to decode, sort and hold twice. I found this by reading, since the records were gone.
+The invented records had only the kinds that the checker knows, so the benchmark took 13 s. The run of 30,000 had shown the symptom, and I had put it down to its slowest machine without a profile.
+
+The machines also dropped a median of 107,000 datagrams, probably heartbeats. Each lost run of those is a real cut, and I had already measured that a few thousand cuts take minutes.
+
+| change | why |
+|---|---|
+| the rare kinds are listed, and an unknown kind stays where it is | the safe default |
+| past 500 real cuts, each is shortened to whole heartbeats | the work then grows with the run's length, and no cut excuses more. 76,000 cuts took 1 s |
+| heartbeats have a large buffer and threads of high priority | a false cut excuses what it should not |
+| each machine saves its record right after the last step, and again with the last samples | no later failure loses it |
+| `--judge-later` | hundreds of machines need not wait for the checker, and it can be run again |
+
+`check` holds all the records together, less the kinds that nothing reads, and judges shares of the devices side by side. That needs none of the exchange.
+For invented records of `health-system-short`, with 13.8 million events and 36,000 real cuts, it took 139 s on four busy cores.
 
 ## A daemon's start and idle memory
 

@@ -34,11 +34,11 @@ func rootCommand() *cobra.Command {
 
 func runCommand(out *output) *cobra.Command {
 	var (
-		seed        uint64
-		machines    []string
-		index       int
-		startWithin time.Duration
-		profiled    bool
+		seed                 uint64
+		machines             []string
+		index                int
+		startWithin          time.Duration
+		profiled, judgeLater bool
 	)
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
@@ -52,6 +52,7 @@ func runCommand(out *output) *cobra.Command {
 	cmd.Flags().IntVar(&index, "index", 0, "this machine's place among --machines, from 0; machine 0 prints the report")
 	cmd.Flags().DurationVar(&startWithin, "start-within", 0, "begin the steps after this long, and fail, if daemons still lack leases (default: give up after 1 to 5 minutes)")
 	cmd.Flags().BoolVar(&profiled, "profile", false, "take processor and heap profiles of a few daemons, from each sample to the next")
+	cmd.Flags().BoolVar(&judgeLater, "judge-later", false, "on several machines, only have machine 0 collect the records in the folder 'records', for 'check'")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, err := scenario.Load(args[0])
 		if err != nil {
@@ -69,7 +70,7 @@ func runCommand(out *output) *cobra.Command {
 			return err
 		}
 		return out.produce(cmd, expected, func(o lab.Options) (*record.Record, *check.Report, error) {
-			o.Machines, o.Index, o.StartWithin, o.Profile = addrs, index, startWithin, profiled
+			o.Machines, o.Index, o.StartWithin, o.Profile, o.JudgeLater = addrs, index, startWithin, profiled, judgeLater
 			return lab.Run(cmd.Context(), plan, o)
 		})
 	}
@@ -135,11 +136,16 @@ func checkCommand(out *output) *cobra.Command {
 		Short: "Judge the record of an earlier run again, or the records of all its machines",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			r, err := record.ReadFiles(args...)
-			if err != nil {
-				return err
-			}
-			return out.produce(cmd, nil, func(lab.Options) (*record.Record, *check.Report, error) { return r, new(check.Check(r)), nil })
+			return out.produce(cmd, nil, func(o lab.Options) (*record.Record, *check.Report, error) {
+				r, err := record.ReadFiles(check.Reads, args...)
+				if err != nil {
+					return nil, nil, err
+				}
+				if len(args) > 1 {
+					o.Progress("judging %d events. The bars, with no fault excused:\n%s", len(r.Events), lab.BarTable(r.Events))
+				}
+				return r, new(check.Check(r)), nil
+			})
 		},
 	}
 }

@@ -17,6 +17,9 @@ import (
 	"qmesh/internal/proof/lab/record"
 )
 
+// mostPlotted is the most events that a timeline is drawn from.
+const mostPlotted = 2 << 20
+
 // output is where a command's results go.
 type output struct {
 	dir, state string
@@ -45,10 +48,17 @@ func (out *output) produce(cmd *cobra.Command, expected []check.Promise, run fun
 	}
 	r, report, err := run(o)
 	if r != nil {
-		err = errors.Join(err, os.MkdirAll(out.dir, 0o700), r.WriteFile(filepath.Join(out.dir, "record.jsonl.gz")))
+		err = errors.Join(err, os.MkdirAll(out.dir, 0o700))
+	}
+	if r != nil && !r.Partial && cmd.Name() != "check" { // a machine among several has saved its own
+		err = errors.Join(err, r.WriteFile(filepath.Join(out.dir, lab.RecordFile)))
 	}
 	if r != nil && report != nil {
-		err = errors.Join(err, out.publish(cmd, report, map[string][]byte{"time.txt": []byte(report.Breakdown()), "timeline.svg": plot.Timeline(r, *report), "cutoff.svg": plot.CutOff(*report)}))
+		files := map[string][]byte{"time.txt": []byte(report.Breakdown()), "cutoff.svg": plot.CutOff(*report)}
+		if len(r.Events) <= mostPlotted {
+			files["timeline.svg"] = plot.Timeline(r, *report)
+		}
+		err = errors.Join(err, out.publish(cmd, report, files))
 		if problems := report.Problems(expected...); len(problems) > 0 {
 			err = errors.Join(err, errors.New(problems[0]))
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -81,6 +82,39 @@ duration: 1s`), lab.Options{Dir: t.TempDir(), StartWithin: time.Second})
 	}
 }
 
+func threeMachines() (addrs []netip.AddrPort) {
+	block, port := byte(1+rand.N(254)), uint16(8000+100*rand.N(19))
+	for i := range byte(3) {
+		addrs = append(addrs, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block, 255, 1 + i}), port))
+	}
+	return addrs
+}
+
+func TestLabCollectsTheRecordsToJudgeThemLater(t *testing.T) {
+	t.Parallel()
+	addrs, dirs := threeMachines(), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	var running sync.WaitGroup
+	for i, dir := range dirs {
+		plan := labPlan(t, `{sites: [{name: clinic, count: 6, devices: 2}], steps: [{at: 0s, do: remove, on: clinic5-1}], duration: 3s}`)
+		running.Go(func() {
+			if _, report, err := lab.Run(t.Context(), plan, lab.Options{Dir: dir, Machines: addrs, Index: i, JudgeLater: true}); err != nil || report != nil {
+				t.Errorf("machine %d: %v, %v", i, report, err)
+			}
+		})
+	}
+	running.Wait()
+	files, _ := filepath.Glob(filepath.Join(dirs[0], "records", "*"))
+	for given, want := range map[int][]string{3: nil, 2: {"stable: machine 2 gave no record"}} {
+		r, err := record.ReadFiles(check.Reads, files[:min(given, len(files))]...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if problems := check.Check(r).Problems(check.OneChain, check.CutOff); !slices.Equal(problems, want) {
+			t.Errorf("%d records have the problems %q", given, problems)
+		}
+	}
+}
+
 // Three machines on loopback. The last is killed with all its daemons just before
 // a removal, and started again after it.
 func TestLabSpansMachinesAndOneRejoins(t *testing.T) {
@@ -95,11 +129,7 @@ steps:
   - {at: 15s, do: partition, on: clinic9, for: 1s}
   - {at: 16s, do: remove, on: clinic3-2, stolen: true}
 duration: 22s`
-	var addrs []netip.AddrPort
-	block := byte(1 + rand.N(254))
-	for i := range byte(3) {
-		addrs = append(addrs, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block, 255, 1 + i}), 9000))
-	}
+	addrs := threeMachines()
 	options := func(i int) lab.Options { return lab.Options{Dir: t.TempDir(), Machines: addrs, Index: i} }
 	var others sync.WaitGroup
 	records := make([]*record.Record, len(addrs))

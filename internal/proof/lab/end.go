@@ -26,7 +26,7 @@ import (
 const endPatience = 10 * time.Second
 
 // maxInspected bounds the databases that a machine reads at the end. With other machines waiting, it begins none after inspectFor.
-const maxInspected, inspectFor = 100, 5 * time.Second
+const maxInspected, inspectFor = 100, 2 * time.Second
 
 // End stops the traffic, takes the last samples, and returns this machine's record.
 func (l *Lab) End(ctx context.Context) (*record.Record, error) {
@@ -44,7 +44,16 @@ func (l *Lab) quieten(ctx context.Context) {
 
 func (l *Lab) conclude(ctx context.Context) (*record.Record, error) {
 	among := l.changed()
-	err := errors.Join(l.enterPhase(LastPhase), l.stopFlows(), l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}), l.inspect(ctx, among), l.listLog(ctx))
+	err := errors.Join(l.enterPhase(LastPhase), l.stopFlows())
+	var listErr error
+	var listing sync.WaitGroup
+	listing.Go(func() { listErr = l.listLog(ctx) })
+	err = errors.Join(err, l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}))
+	l.options.Progress("the last samples are taken")
+	err = errors.Join(err, l.inspect(ctx, among))
+	listing.Wait()
+	l.options.Progress("the databases and the log are read")
+	err = errors.Join(err, listErr)
 	if err != nil { // the rest of the record is still worth judging
 		l.note(record.Event{Kind: record.Failed, Text: fmt.Sprintf("ending the run on machine %d: %v", l.options.Index, err)})
 	}

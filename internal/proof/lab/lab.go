@@ -42,6 +42,8 @@ type Options struct {
 	Format  uint64
 	// StartWithin, if set, is how long the daemons have to start and get leases. The steps then begin regardless, and the run fails.
 	StartWithin time.Duration
+	// JudgeLater ends a run on several machines with no report, once machine 0 has collected the records and summaries.
+	JudgeLater bool
 	// Profile has a few daemons write profiles, if the program heeds ProfileVariable.
 	Profile bool
 	// Progress, if not nil, is told what the lab is doing.

@@ -149,6 +149,9 @@ func (l *Lab) Settle(ctx context.Context, patience time.Duration, names []string
 // outside reports whether a device has no claim to the log: it has yet to be
 // added, or admins have asked to remove it, which it may never hear of.
 func (l *Lab) outside(n *node, s record.Sample) bool {
+	if _, doomed := l.doomed()[n.Name]; doomed && l.options.Index != 0 { // the admins are elsewhere
+		return true
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return s.Removed || n.Joining && s.Position == 0 || slices.Contains(l.removing, n.Name)
@@ -176,10 +179,19 @@ func (l *Lab) emptyRecord() *record.Record {
 
 // Record returns what this machine has recorded so far.
 func (l *Lab) Record() (*record.Record, error) {
+	_ = each(l.nodes, func(n *node) error { // none fails
+		n.flush(false)
+		return nil
+	})
+	return l.written()
+}
+
+// written is Record without what the daemons still hold in memory, so it waits for none.
+func (l *Lab) written() (*record.Record, error) {
 	r := l.emptyRecord()
 	var mu sync.Mutex
 	err := each(l.nodes, func(n *node) error {
-		events, err := l.Events(n.Name)
+		events, err := record.ReadJournal(n.journal())
 		mu.Lock()
 		defer mu.Unlock()
 		r.Events = append(r.Events, events...)

@@ -2,16 +2,10 @@ package lab
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 
-	"qmesh/internal/base/wire"
-	"qmesh/internal/proof/lab/machines"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -59,39 +53,6 @@ func (l *Lab) chooseProfiled() error {
 		n.profiled, chosen[n.role()] = !chosen[n.role()], true
 	}
 	return cmp.Or(os.MkdirAll(l.path(profileDir), 0o700), l.enterPhase("start"))
-}
-
-// offerProfiles offers those of the daemons that have several cores, which are too large for a summary.
-func (s shared) offerProfiles() {
-	files := map[string][]byte{}
-	for _, n := range s.where(func(n *node) bool { return n.profiled && n.Cores > 1 }) {
-		names, _ := filepath.Glob(n.profiles() + ".*") // the pattern is sound
-		for _, name := range names {
-			files[filepath.Base(name)], _ = os.ReadFile(name) // no verdict depends on it
-		}
-	}
-	s.group.Offer(machines.Profiles, wire.Encode(files))
-}
-
-// collectProfiles puts those beside machine 0's own.
-func (s shared) collectProfiles(ctx context.Context) {
-	if !s.options.Profile {
-		return
-	}
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	for machine := 1; machine < len(s.options.Machines); machine++ {
-		fetching.Go(func() {
-			data, _ := s.group.Fetch(ctx, machine, machines.Profiles, endPatience)
-			files, err := wire.Decode[map[string][]byte](data)
-			for name, content := range files {
-				err = errors.Join(err, os.WriteFile(s.path(profileDir, filepath.Base(name)), content, 0o600))
-			}
-			if err != nil {
-				s.options.Progress("the profiles of machine %d: %v", machine, err)
-			}
-		})
-	}
 }
 
 func (n *node) profiles() string { return n.lab.path(profileDir, string(n.role())+"."+n.Name) }

@@ -111,34 +111,18 @@ func runShared(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 	if err != nil {
 		return nil, nil, err
 	}
-	s.offerProfiles()
-	if err := summarise(l.options, r, nil); err != nil { // in case the judging never ends
-		return r, nil, err
+	if !o.JudgeLater {
+		s.stopDaemons(ctx)
+		report, err = Judge(ctx, s.group, r, l.options.Progress)
+		err = errors.Join(err, summarise(l.options, r, report))
 	}
-	report, err = Judge(ctx, s.group, r, l.options.Progress)
-	err = errors.Join(err, summarise(l.options, r, report))
 	if o.Index != 0 {
 		return r, nil, errors.Join(err, s.group.Await(ctx, machines.Done, 3*judgePatience, 0))
 	}
-	s.collectProfiles(ctx)
+	s.fromEach(ctx, s.collectEvidence)
+	l.options.Progress("the other machines are no longer needed")
 	s.group.Enter(machines.Done)
 	return r, report, errors.Join(err, wait.For(ctx, 2*time.Second)) // for the others to hear that
-}
-
-// end also stops the daemons once no machine needs them, since all wait for the slowest to judge.
-func (s shared) end(ctx context.Context) (*record.Record, error) {
-	s.quieten(ctx)
-	s.group.Enter(machines.Ended)
-	r, err := s.conclude(ctx)
-	if err == nil && s.group.Await(ctx, machines.Ended, endPatience) == nil {
-		err = each(s.nodes, func(n *node) error {
-			return n.locked(func() error {
-				n.kill()
-				return nil
-			})
-		})
-	}
-	return r, err
 }
 
 func isEnd(e record.Event) bool { return e.Kind == record.Ended }

@@ -40,7 +40,7 @@ func summarise(o Options, own *record.Record, report *check.Report) error {
 	switch {
 	case report == nil:
 		report = new(check.Report)
-		add("bars.tsv", []byte(barTable(own.Events)))
+		add("bars.tsv", []byte(BarTable(own.Events)))
 	case o.Index == 0: // its report covers the whole run
 		room *= 2
 		add("report.txt", []byte(report.String()))
@@ -65,25 +65,25 @@ func packed(text string) []byte {
 	return file.Bytes()
 }
 
-// barTable says when a machine's devices barred each key, in microseconds on the clock of machine 0.
-func barTable(events []record.Event) string {
+// BarTable says when the first device barred each key, on the clock of machine 0, and how much later the others did. It excuses no fault.
+func BarTable(events []record.Event) string {
 	var offset time.Duration
 	for _, e := range record.Measurements(events) {
 		offset = e.Offset.By
 	}
-	bars, seen := map[string][]record.Event{}, map[[2]string]bool{}
-	for _, e := range events {
+	bars, seen := map[string][]*record.Event{}, map[[2]string]bool{}
+	for i := range events {
+		e := &events[i]
 		if pair := [2]string{e.Device, e.Peer}; e.Kind == record.Barred && !seen[pair] {
 			seen[pair], bars[e.Peer] = true, append(bars[e.Peer], e)
 		}
 	}
 	var table strings.Builder
-	table.WriteString("removed\tdevices\tfirst\thalf\t90%\t99%\tlast\tat\n")
-	for _, name := range slices.Sorted(maps.Keys(bars)) {
-		all := bars[name]
-		fmt.Fprintf(&table, "%s\t%d\t", name, len(all))
-		for _, percent := range []int{0, 50, 90, 99, 100} {
-			fmt.Fprintf(&table, "%d\t", all[(len(all)-1)*percent/100].At.Add(offset)/1000)
+	table.WriteString("removed\tdevices\tfirst (µs)\thalf (ms)\t90%\t99%\t99.9%\tlast\tat\n")
+	for _, all := range slices.SortedFunc(maps.Values(bars), func(a, b []*record.Event) int { return cmp.Compare(a[0].At, b[0].At) }) {
+		fmt.Fprintf(&table, "%s\t%d\t%d\t", all[0].Peer, len(all), all[0].At.Add(offset)/1000)
+		for _, permille := range []int{500, 900, 990, 999, 1000} {
+			fmt.Fprintf(&table, "%d\t", all[(len(all)-1)*permille/1000].At.Sub(all[0].At).Milliseconds())
 		}
 		fmt.Fprintln(&table, all[len(all)-1].Device)
 	}

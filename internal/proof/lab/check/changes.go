@@ -283,7 +283,10 @@ func (w *world) handed(command *record.Event) record.Time {
 // firstBarred returns the first announcement by an honest device that it had barred d, or nil.
 func (w *world) firstBarred(d *device) *record.Event {
 	for _, e := range w.events[record.Barred] {
-		if by := w.byName[e.Device]; e.Peer == d.Name && by != nil && by.honest(e.At) {
+		if e.Peer != d.Name {
+			continue
+		}
+		if by := w.byName[e.Device]; by != nil && by.honest(e.At) {
 			return e
 		}
 	}

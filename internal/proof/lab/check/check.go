@@ -5,7 +5,9 @@ package check
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"qmesh/internal/proof/lab/record"
 )
@@ -111,8 +113,38 @@ type Report struct {
 
 // Check judges a record, whose events are in order of time.
 func Check(r *record.Record) Report {
-	w := newWorld(r, true, func(string) bool { return true })
-	return w.report(w.findings())
+	return checkInShares(r, min(1+len(r.Events)/eventsPerShare, runtime.NumCPU(), mostShares))
+}
+
+// A large record's devices are judged in shares, side by side. Each share takes about a hundred bytes for each event of the whole.
+const eventsPerShare, mostShares = 1 << 20, 8
+
+func checkInShares(r *record.Record, shares int) Report {
+	homes := map[string]int{}
+	for i, d := range r.Devices {
+		homes[d.Name] = i * shares / len(r.Devices)
+	}
+	var lead *world
+	var judging sync.WaitGroup
+	found := make([]*Findings, shares)
+	for i := range shares {
+		judging.Go(func() {
+			w := newWorld(r, i == 0, func(name string) bool { return homes[name] == i })
+			if found[i] = w.findings(); i == 0 {
+				lead = w
+			}
+		})
+	}
+	judging.Wait()
+	for _, other := range found[1:] {
+		found[0].add(other)
+	}
+	return lead.report(found[0])
+}
+
+// Reads reports whether events of a kind bear on any verdict or figure.
+func Reads(kind record.Kind) bool {
+	return rare[kind] || plentiful[kind] || kind == record.Ready || kind == record.Burst
 }
 
 // Findings are the verdicts and figures for some of the devices.

@@ -233,7 +233,10 @@ func (w *world) claims(c *change) []claim {
 func (w *world) firstHolders(key *device) (saved []*record.Event) {
 	holders := map[int]int{}
 	for _, e := range w.events[record.Saved] {
-		if d := w.byName[e.Device]; e.Peer == key.Name && d != nil && d != key && holders[d.group] < 3 {
+		if e.Peer != key.Name {
+			continue
+		}
+		if d := w.byName[e.Device]; d != nil && d != key && holders[d.group] < 3 {
 			holders[d.group]++
 			saved = append(saved, e)
 		}

@@ -125,6 +125,9 @@ func checkBothWays(r *record.Record) Report { return checkOn(r, 2, 3, 5, 12) }
 
 func checkOn(r *record.Record, splits ...int) Report {
 	whole := Check(r)
+	if want, got := essence(whole), essence(checkInShares(r, 3)); !reflect.DeepEqual(got, want) {
+		panic(fmt.Sprintf("whole, the record gives %q, and in shares %q", without(want, got...), without(got, want...)))
+	}
 	for seed, machines := range splits {
 		if want, got := essence(whole), essence(checkApart(r, machines, rand.New(rand.NewPCG(uint64(seed), uint64(len(r.Events)))))); !reflect.DeepEqual(got, want) {
 			panic(fmt.Sprintf("whole, the record gives %q, and on %d machines %q", without(want, got...), machines, without(got, want...)))
@@ -195,6 +198,6 @@ func TestRealRecordsAreJudgedTheSameApart(t *testing.T) {
 		t.Skip("it needs -records")
 	}
 	for _, name := range must(filepath.Glob(*records)) {
-		t.Log(name, failed(checkBothWays(must(record.ReadFiles(name)))))
+		t.Log(name, failed(checkBothWays(must(record.ReadFiles(Reads, name)))))
 	}
 }

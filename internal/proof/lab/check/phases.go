@@ -180,7 +180,7 @@ func writeStragglers(row row, stragglers []Straggler) {
 // settling is how long after a fault a removal does not count as calm, and how long before one.
 const settling, looming = 3 * time.Second, time.Second
 
-// troubles says what faults were in force around a removal's start, or nothing.
+// troubles says which of the scenario's faults were in force around a removal's start, or nothing.
 func (w *world) troubles(start record.Time) string {
 	around := period{start.Add(-settling), start.Add(looming)}
 	var absent, facts []string
@@ -192,7 +192,7 @@ func (w *world) troubles(start record.Time) string {
 	if slices.Sort(absent); len(absent) > 0 {
 		facts = append(facts, fmt.Sprintf("%d struck (%s)", len(absent), strings.Join(absent[max(0, len(absent)-4):], " ")))
 	}
-	if slices.ContainsFunc(w.cuts, func(c *cut) bool { return periods{c.period}.touch(around) }) {
+	if slices.ContainsFunc(w.cutsOf[planned], func(c *cut) bool { return periods{c.period}.touch(around) }) {
 		facts = append(facts, "a cut")
 	}
 	return strings.Join(facts, " and ")

@@ -21,8 +21,11 @@ type File string
 const (
 	Requests File = "requests"
 	Outline  File = "outline"
-	Profiles File = "profiles"
-	Findings File = "findings"
+	// FirstRecord is the record as it was after the last step, and Evidence holds the summary and the largest profiles.
+	FirstRecord File = "first-record"
+	Record      File = "record"
+	Evidence    File = "evidence"
+	Findings    File = "findings"
 )
 
 // Excerpt is the file of events that are meant for one machine.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/proof/lab/proc"
 	"qmesh/internal/proof/lab/record"
 )
 
@@ -26,6 +27,9 @@ const (
 	beatEvery = 200 * time.Millisecond
 	silence   = 2 * time.Second
 )
+
+// beatBuffer holds some seconds of the heartbeats of hundreds of machines.
+const beatBuffer = 8 << 20
 
 // A Phase is how far a machine has come.
 type Phase uint8
@@ -99,6 +103,7 @@ func Join(c Config) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = proc.Widen(conn, beatBuffer) // the usual one is enough for a few machines
 	listener, err := net.Listen("tcp4", own.String())
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
@@ -125,6 +130,7 @@ func (g *Group) send(to int, echo record.Time) {
 }
 
 func (g *Group) pulse(ctx context.Context) {
+	proc.Hurry()
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
 	for n := 0; ; n++ {
@@ -156,6 +162,7 @@ func (g *Group) noteCut(effect record.Effect, from int, at record.Time) {
 }
 
 func (g *Group) listen() {
+	proc.Hurry()
 	for datagram := make([]byte, 256); ; {
 		n, source, err := g.conn.ReadFromUDPAddrPort(datagram)
 		if errors.Is(err, net.ErrClosed) {

@@ -3,8 +3,10 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -77,6 +79,20 @@ func StartAsService(cmd *exec.Cmd, cores []int) error {
 	}
 	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // 0 restores the default, and cannot fail if the first call did not
 	return cmd.Start()
+}
+
+// Hurry gives the calling goroutine a thread of its own for good, which goes ahead of the daemons if the lab has the privilege.
+func Hurry() {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15)
+}
+
+// Widen sets a socket's receive buffer, past the system's limit if the lab has the privilege.
+func Widen(conn *net.UDPConn, size int) error {
+	raw, err := conn.SyscallConn()
+	return cmp.Or(err, conn.SetReadBuffer(size), raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size)
+	}))
 }
 
 // AwaitStopped returns once a process has stopped or gone.

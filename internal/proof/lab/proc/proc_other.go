@@ -4,6 +4,7 @@ package proc
 
 import (
 	"errors"
+	"net"
 	"os/exec"
 	"time"
 )
@@ -17,3 +18,5 @@ func Detach(*exec.Cmd)                                {}
 func AwaitStopped(int)                                { time.Sleep(100 * time.Millisecond) }
 func Memory(int) (pss, peak uint64)                   { return 0, 0 }
 func Scheduled(int) (running, runnable time.Duration) { return 0, 0 }
+func Hurry()                                          {}
+func Widen(conn *net.UDPConn, size int) error         { return conn.SetReadBuffer(size) }

@@ -10,7 +10,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Journal is one process's part of a record: a file with an event on each
@@ -69,6 +72,7 @@ func ReadJournal(name string) ([]Event, error) {
 
 func decode(decoder *json.Decoder) ([]Event, error) {
 	var events []Event
+	texts := map[string]string{} // a few of them recur millions of times
 	for {
 		var e Event
 		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
@@ -78,6 +82,13 @@ func decode(decoder *json.Decoder) ([]Event, error) {
 		}
 		if !e.whole() {
 			return nil, fmt.Errorf("event %d, of kind %.20q, lacks its details", len(events)+1, e.Kind)
+		}
+		for _, text := range []*string{(*string)(&e.Kind), &e.Device, &e.Peer, &e.Hash} {
+			if known, ok := texts[*text]; ok {
+				*text = known
+			} else {
+				texts[*text] = *text
+			}
 		}
 		events = append(events, e)
 	}
@@ -109,21 +120,32 @@ func (r *Record) Sort() {
 	if slices.IsSortedFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) }) {
 		return
 	}
-	// Events are large, so each is moved only once.
+	r.Events = inOrder(r.Events)
+}
+
+// inOrder joins lists of events, and keeps the order of those at one time. Events are large, so it moves each only once.
+func inOrder(lists ...[]Event) []Event {
 	type place struct {
-		at    Time
-		index int
+		at          Time
+		list, index int32
 	}
-	order := make([]place, len(r.Events))
-	for i := range order {
-		order[i] = place{r.Events[i].At, i}
+	var order []place
+	for i, list := range lists {
+		for j := range list {
+			order = append(order, place{list[j].At, int32(i), int32(j)})
+		}
 	}
-	slices.SortFunc(order, func(a, b place) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.index, b.index)) })
+	slices.SortFunc(order, func(a, b place) int {
+		if a.at != b.at {
+			return cmp.Compare(a.at, b.at)
+		}
+		return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.index, b.index))
+	})
 	sorted := make([]Event, len(order))
 	for i, p := range order {
-		sorted[i] = r.Events[p.index]
+		sorted[i] = lists[p.list][p.index]
 	}
-	r.Events = sorted
+	return sorted
 }
 
 // Write writes the record as compressed JSON lines, the header first.
@@ -163,32 +185,44 @@ func (r *Record) WriteFile(name string) error {
 	return errors.Join(r.Write(file), file.Close())
 }
 
-// ReadFiles reads the record of a run, which may lie in a file for each of its machines.
-func ReadFiles(names ...string) (*Record, error) {
-	var header Header
-	parts := map[int]*Record{}
-	for _, name := range names {
-		r, err := readFile(name)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("%s: %w", name, err)
-		case !r.Partial && len(names) == 1:
-			return r, nil
-		case r.Machines != len(names):
-			return nil, fmt.Errorf("%s is from a run on %d machines; give one record for each", name, r.Machines)
-		case !r.Partial || parts[r.Machine] != nil || len(parts) > 0 && (r.Scenario != header.Scenario || r.Seed != header.Seed):
-			return nil, fmt.Errorf("%s is not one more machine's part of the same run", name)
-		}
-		if len(parts) == 0 || r.Machine == 0 {
-			header = r.Header
-		}
-		r.Devices, parts[r.Machine] = nil, r
+// ReadFiles reads the record of a run, which may lie in a file for each of its machines. Of several, it keeps
+// only the events that are wanted, and a machine that has no file counts as missing.
+func ReadFiles(wanted func(Kind) bool, names ...string) (*Record, error) {
+	read := make([]*Record, len(names))
+	var reading errgroup.Group
+	reading.SetLimit(runtime.NumCPU())
+	for i, name := range names {
+		reading.Go(func() (err error) {
+			if read[i], err = readFile(name); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			if len(names) > 1 {
+				read[i].Events = slices.Clone(slices.DeleteFunc(read[i].Events, func(e Event) bool { return e.Kind != Alive && !wanted(e.Kind) }))
+			}
+			return nil
+		})
 	}
-	ordered := make([]*Record, len(names))
-	for i := range ordered {
-		ordered[i] = parts[i]
+	if err := reading.Wait(); err != nil {
+		return nil, err
 	}
-	return Merge(header, ordered), nil
+	if len(read) == 1 && !read[0].Partial {
+		return read[0], nil
+	}
+	lead := slices.IndexFunc(read, func(r *Record) bool { return r.Machine == 0 })
+	if lead < 0 || len(read) == 1 {
+		return nil, errors.New("this is from a run on several machines; give one record for each")
+	}
+	header := read[lead].Header
+	parts := make([]*Record, min(max(header.Machines, 0), len(header.Devices)+len(read)))
+	for i, r := range read {
+		same := r.Partial && r.Scenario == header.Scenario && r.Seed == header.Seed
+		if !same || uint(r.Machine) >= uint(len(parts)) || parts[r.Machine] != nil {
+			return nil, fmt.Errorf("%s is not one more machine's part of the same run", names[i])
+		}
+		parts[r.Machine] = r
+	}
+	header.Skew = max(header.Skew, Align(header.Devices, parts))
+	return Merge(header, parts), nil
 }
 
 func readFile(name string) (*Record, error) {

@@ -90,22 +90,17 @@ func Align(devices []Device, parts []*Record) (skew time.Duration) {
 
 // Merge makes one record of those of a run's machines, once they are aligned. One that is nil counts as missing.
 func Merge(h Header, parts []*Record) *Record {
-	whole, size := &Record{Header: h}, 0
+	whole := &Record{Header: h}
 	whole.Partial, whole.Machine, whole.Missing = false, 0, slices.Clone(h.Missing)
+	var lists [][]Event
 	for i, part := range parts {
 		if part != nil {
-			size += len(part.Events)
+			lists = append(lists, part.Events)
 		} else if !slices.Contains(whole.Missing, i) {
 			whole.Missing = append(whole.Missing, i)
 		}
 	}
-	whole.Events = make([]Event, 0, size)
-	for _, part := range parts {
-		if part != nil {
-			whole.Events = append(whole.Events, part.Events...)
-		}
-	}
-	whole.Sort()
+	whole.Events = inOrder(lists...)
 	return whole
 }
 

@@ -80,11 +80,12 @@ func TestTheRecordsOfAllMachinesAreReadAsOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if whole, err := ReadFiles(names[1], names[0]); err != nil || whole.Partial || len(whole.Events) != 2 || whole.Events[0].At != 1 {
+	all := func(Kind) bool { return true }
+	if whole, err := ReadFiles(all, names[1], names[0]); err != nil || whole.Partial || len(whole.Events) != 2 || whole.Events[0].At != 1 {
 		t.Errorf("read %+v, %v", whole, err)
 	}
 	for _, wrong := range [][]string{names[:1], {names[0], names[0]}} {
-		if _, err := ReadFiles(wrong...); err == nil {
+		if _, err := ReadFiles(all, wrong...); err == nil {
 			t.Errorf("%d files of one machine are read as a whole run", len(wrong))
 		}
 	}
