@@ -43,6 +43,8 @@ func (s shared) end(ctx context.Context) (*record.Record, error) {
 	saving.Go(func() {
 		var first *record.Record
 		if first, firstErr = s.written(); firstErr == nil {
+			unfinished := fmt.Sprintf("the record of machine %d lacks the last samples", s.options.Index)
+			first.Events = append(first.Events, record.Event{At: record.Now(), Kind: record.Failed, Text: unfinished})
 			firstErr = s.save(first, machines.FirstRecord)
 		}
 	})
