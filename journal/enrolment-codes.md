@@ -54,6 +54,7 @@ A late key cannot suspend the member, or an old spreadsheet would stop a clinic.
 
 **A wrong guess.** I thought that a new code would mend a row with two keys. The first script showed that the real device's key was still under the old code, so `approve` refused it and the hubs would have reported it.
 Letting any unshared code clear a key would let a thief who is in issue itself one. So a hub lets a key leave a shared code behind only while that key is no member.
+That was still too loose, as [a tester showed](bugs/proposed-key-shakes-off-its-rival.md). It now also takes the word of an admin's command that has the inventory.
 
 The same script found that a removed device's codes worked until the next sweep, up to 2 s later. A hub now sweeps before it answers.
 
@@ -66,11 +67,11 @@ And with doubling pauses a question had five tries, so at 10% loss an honest hub
 A prompt cannot show 1,000 keys, and nobody could compare them with anything. So each admin runs the same command on the inventory. It builds the waiting change again from the rows that it names, and signs only if the two are the same.
 Proposing afresh would not do: more devices have asked by then, and the two changes would clash. The reason `enrolled by code` tells plain `approve` to ask the hubs, so that no other approval waits for a silent hub.
 
-A phone's page checks no codes, and an `approve` that reaches no hub only warns. Refusing there would stop approvals by export and import. The hubs' report covers both.
+A phone's desk asks the hubs as `approve` does. One that reaches no hub only warns, because refusing would stop approvals by export and import. The hubs' report covers that.
 
 ## Lifetime and reruns
 
-A code lasts 30 days from the last `invite`, by the vouchers' date. A rerun keeps every code in the file, because they are in a deployment tool by then. It renews used codes too, so that a second key is still noticed.
+A code lasts 30 days from the last `invite`, by the vouchers' date. A rerun keeps every code in the file, because they are in a deployment tool by then. It renews used codes too while they last, so that a second key is still noticed, but [never one that has ended](bugs/renewal-gives-a-used-code-a-second-use.md).
 The codes go into the inventory itself, since a second file would drift from the first. Only the changed rows are written again, in the file's own encoding.
 
 The hubs enforce the lifetime, so one liar can stretch it for a code that has leaked. Requiring M hubs to know a code would stop that, and would also stop a roll-out in which one hub was upgraded first. I kept the union.

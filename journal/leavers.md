@@ -40,7 +40,8 @@ CSV marks no end.
 | **The last row of the previous file must be there** | Kept. It stops a real leaver once in as many times as there are staff, and a person then accepts the plan |
 
 A test cuts three files at every byte. Its first run failed on a file whose last row repeated its first, so the mark is now the last account to appear.
-The guard is blind to an export that changes its order and is cut at a line's end, in the same run. Only the shares hold then.
+That guard was blind to an export that changes its order and is cut at a line's end. So the old last row must also be the last of the rows that both files have. A shuffled file passes that once in as many times as it has rows.
+Comparing the whole order would refuse most weeks of a file that is sorted by clinic, since people move. An export with no fixed order now needs sorting, or a column that marks leavers.
 
 ## The shares
 

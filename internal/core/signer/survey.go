@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -112,6 +113,15 @@ func (i Item) Change() roster.Change {
 		return roster.Change{}
 	}
 	return i.changes[0]
+}
+
+// ByCode starts the reason of a change whose keys came under enrolment codes. So the log says how they came, and an approver knows to ask the hubs.
+const ByCode = "enrolled by code"
+
+// AddsByCode reports whether the item is such a change.
+func (i Item) AddsByCode() bool {
+	c := i.Change()
+	return len(c.Add) > 0 && strings.HasPrefix(c.Reason, ByCode)
 }
 
 // Settled reports whether a quorum has signed the item, so that it is past rejecting.

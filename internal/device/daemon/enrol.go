@@ -131,7 +131,7 @@ func (d *Daemon) Gather(ctx context.Context, q enrol.Query) (out api.Gathered, e
 		return out, err
 	}
 	g := d.enrolment.Gather(ctx, hubs, q)
-	out.Slips = g.Slips
+	out.Slips, out.Moved = g.Slips, g.Moved
 	out.Warnings, err = d.judgeRoll(g.Roll, "a request that only these hubs hold is not seen")
 	if len(g.Forgetful) > 0 {
 		out.Warnings = append(out.Warnings, fmt.Sprintf("some codes are unknown at %s; run 'qmesh invite --csv' on the file again",

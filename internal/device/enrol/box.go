@@ -21,7 +21,7 @@ const (
 type record struct {
 	Issue *issue `cbor:"1,keyasint,omitempty"`
 	Slip  *Slip  `cbor:"2,keyasint,omitempty"`
-	// Settled says that a key's rival needs no more attention: the admins have been told, or the key has moved to a new code before it was added.
+	// Settled says that a key's rival needs no more attention: the admins have been told, or an admin has chosen to add the key under another code.
 	Settled *use `cbor:"3,keyasint,omitempty"`
 }
 
@@ -193,7 +193,7 @@ func (b *box) records() (all []record) {
 }
 
 func (b *box) read(r reading) holding {
-	h := holding{Known: b.knows(r.Ticket), Has: fingerprintOf(b.slips[r.Ticket])}
+	h := holding{Known: b.knows(r.Ticket), Has: fingerprintOf(b.slips[r.Ticket]), Moved: len(b.outgrown(r.Ticket)) > 0}
 	if h.Has != r.Has {
 		h.Slips = b.slips[r.Ticket]
 	}
@@ -213,9 +213,13 @@ func (b *box) find(ids []keyID) (tickets []Ticket) {
 	return tickets
 }
 
-// outgrown returns the codes that a slip's key has used before, and that others have used too.
-func (b *box) outgrown(s *Slip) []use {
-	return lists.Filter(b.byKey[idOf(s.Key)], func(u use) bool { return u.Key == s.Key && u.Ticket != s.Ticket() && b.rivalled[u.Ticket] })
+// outgrown returns the unsettled uses, by a code's only key, of codes that others have used too.
+func (b *box) outgrown(t Ticket) []use {
+	if len(b.slips[t]) != 1 {
+		return nil
+	}
+	key := b.slips[t][0].Key
+	return lists.Filter(b.byKey[idOf(key)], func(u use) bool { return u.Key == key && b.rivalled[u.Ticket] && !b.settled[u] })
 }
 
 // unsettled returns each member's use of a code that another key has used, with that key's slip.

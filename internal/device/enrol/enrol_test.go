@@ -192,6 +192,7 @@ func TestAMemberCannotLeaveItsRivalBehind(t *testing.T) {
 			hub.deliver(s.Key, wire.Encode(message{Deposit: &deposit{Slip: s}}))
 			synctest.Wait()
 		}
+		w.admin.node.Gather(t.Context(), w.hubKeys(), Query{Chosen: []Ticket{codes[1].Ticket()}})
 		time.Sleep(time.Minute)
 		w.locked(func() {
 			if w.reports[id.Key().Public()] != 1 {
@@ -199,6 +200,31 @@ func TestAMemberCannotLeaveItsRivalBehind(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestOnlyAnAdminsChoiceLeavesAWaitingKeysRivalBehind(t *testing.T) {
+	for chosen, reports := range []int{1, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			codes, tickets := w.issue(2)
+			hub, id := w.hubs[0], store.NewIdentity("laptop", nil)
+			for _, s := range []Slip{codes[0].Sign(&id), newSlip(codes[0]), codes[1].Sign(&id)} {
+				hub.deliver(s.Key, wire.Encode(message{Deposit: &deposit{Slip: s}}))
+				synctest.Wait()
+			}
+			if g := w.gather(tickets[1]); !g.Moved[tickets[1]] {
+				t.Error("the admin is not told that the key has moved")
+			}
+			w.admin.node.Gather(t.Context(), w.hubKeys(), Query{Chosen: tickets[1 : 1+chosen]})
+			include(&w.added, id.Key().Public())
+			time.Sleep(time.Minute)
+			w.locked(func() {
+				if w.reports[id.Key().Public()] != reports {
+					t.Errorf("with %d chosen, the reports are %v", chosen, w.reports)
+				}
+			})
+		})
+	}
 }
 
 func TestAMemberHasAQuota(t *testing.T) {

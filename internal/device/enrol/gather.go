@@ -39,15 +39,19 @@ func (n *Node) Issue(ctx context.Context, hubs []wire.Key, tickets []Ticket, end
 	roll.strike(survey[Ticket]{
 		size: perIssue,
 		ask:  func(some []Ticket) question { return question{Issue: some, Ends: ends.Unix()} },
-		take: func(wire.Key, []Ticket, *answer) error { return nil },
+		take: ignore[Ticket],
 	}.run(ctx, n, hubs, tickets))
 	return roll
 }
+
+func ignore[Item any](wire.Key, []Item, *answer) error { return nil }
 
 // A Query names codes by their tickets, or by the keys that have used them.
 type Query struct {
 	Tickets []Ticket   `cbor:"1,keyasint,omitempty"`
 	Keys    []wire.Key `cbor:"2,keyasint,omitempty"`
+	// Chosen holds codes under which the asker is adding keys that have Moved. The hubs then forget those keys' rivals.
+	Chosen []Ticket `cbor:"3,keyasint,omitempty"`
 }
 
 // Gathered is all that the hubs hold for some codes. One hub is enough to show a slip, so none can hide what another has.
@@ -55,14 +59,20 @@ type Gathered struct {
 	Roll Roll
 	// Slips has an entry for each code that some hub knows, with a slip for each key that has used it.
 	Slips map[Ticket][]Slip
+	// Moved holds the codes whose only key has also used a code that has a rival.
+	Moved map[Ticket]bool
 	// Forgetful lists the hubs that lack a code which others know.
 	Forgetful []wire.Key
 }
 
 // Gather asks some hubs, and then gives those in use the slips that they lack. So each can tell when a second key comes late.
 func (n *Node) Gather(ctx context.Context, hubs []wire.Key, q Query) Gathered {
-	g := &gathering{scope: n.cfg.Scope, slips: map[Ticket][]Slip{}, views: map[wire.Key]map[Ticket]fingerprint{}, found: lists.Set(q.Tickets)}
+	g := &gathering{scope: n.cfg.Scope, slips: map[Ticket][]Slip{}, views: map[wire.Key]map[Ticket]fingerprint{}, found: lists.Set(q.Tickets), moved: map[Ticket]bool{}}
 	roll := Roll{Answered: hubs}
+	if len(q.Chosen) > 0 {
+		choose := survey[Ticket]{size: perIssue, ask: func(some []Ticket) question { return question{Choose: some} }, take: ignore[Ticket]}
+		roll.strike(choose.run(ctx, n, hubs, q.Chosen))
+	}
 	if len(q.Keys) > 0 {
 		find := survey[keyID]{size: perFind, ask: func(some []keyID) question { return question{Find: some} }, take: g.takeFound}
 		roll.strike(find.run(ctx, n, hubs, lists.Map(q.Keys, idOf)))
@@ -70,7 +80,7 @@ func (n *Node) Gather(ctx context.Context, hubs []wire.Key, q Query) Gathered {
 	read := survey[Ticket]{size: perRead, ask: g.askToRead, take: g.takeHoldings}
 	roll.strike(read.run(ctx, n, roll.Answered, slices.Collect(maps.Keys(g.found))))
 
-	give := survey[Slip]{size: perGive, ask: func(some []Slip) question { return question{Give: some} }, take: func(wire.Key, []Slip, *answer) error { return nil }}
+	give := survey[Slip]{size: perGive, ask: func(some []Slip) question { return question{Give: some} }, take: ignore[Slip]}
 	var giving sync.WaitGroup
 	for _, hub := range g.inUse(roll.Answered) {
 		if lacked := g.lackedBy(hub); len(lacked) > 0 {
@@ -78,7 +88,7 @@ func (n *Node) Gather(ctx context.Context, hubs []wire.Key, q Query) Gathered {
 		}
 	}
 	giving.Wait()
-	return Gathered{Roll: roll, Slips: g.slips, Forgetful: lists.Filter(roll.Answered, func(hub wire.Key) bool { return len(g.views[hub]) < len(g.slips) })}
+	return Gathered{Roll: roll, Slips: g.slips, Moved: g.moved, Forgetful: lists.Filter(roll.Answered, func(hub wire.Key) bool { return len(g.views[hub]) < len(g.slips) })}
 }
 
 // A gathering joins the hubs' answers.
@@ -87,6 +97,7 @@ type gathering struct {
 
 	mu    sync.Mutex
 	found map[Ticket]bool
+	moved map[Ticket]bool
 	slips map[Ticket][]Slip
 	// views holds what each hub has for each code that it knows.
 	views map[wire.Key]map[Ticket]fingerprint
@@ -136,6 +147,9 @@ func (g *gathering) add(hub wire.Key, t Ticket, h holding) {
 		}
 	}
 	g.slips[t], g.views[hub][t] = all, h.Has
+	if h.Moved {
+		g.moved[t] = true
+	}
 }
 
 // inUse returns the hubs that hold any slip, and at least as many as an invitation names. A large mesh has many others.

@@ -97,18 +97,18 @@ func (k *keeper) admit(pace *rate.Limiter, slips []Slip) {
 	allSound := Verify(k.cfg.Scope, fresh...)
 	for _, s := range fresh {
 		if allSound || Verify(k.cfg.Scope, s) {
-			k.put(&s)
+			k.shelf.add(record{Slip: &s})
 		}
 	}
 }
 
-// put lets a key leave a leaked code behind, but only while it waits. A member can issue itself a new one.
-func (k *keeper) put(s *Slip) {
-	if k.shelf.add(record{Slip: s}); k.cfg.View().Known(s.Key) {
-		return
-	}
-	for _, u := range look(k.shelf, func(b *box) []use { return b.outgrown(s) }) {
-		k.shelf.add(record{Settled: &u})
+// choose lets a key leave a leaked code behind, but only while it waits. A member can issue itself a new one.
+// The key's own word is not enough, since it may have been proposed under the leaked code.
+func (k *keeper) choose(t Ticket) {
+	for _, u := range look(k.shelf, func(b *box) []use { return b.outgrown(t) }) {
+		if !k.cfg.View().Known(u.Key) {
+			k.shelf.add(record{Settled: &u})
+		}
 	}
 }
 
@@ -153,7 +153,7 @@ func (k *keeper) serveQuestions() {
 		jobs := k.questions.take(k.ctx.Done(), 2*window)
 		k.sweep()
 		answers := lists.Map(jobs, func(j from[*question]) answer { return k.answer(j.sender, j.body) })
-		writes := func(j from[*question]) bool { return len(j.body.Issue)+len(j.body.Give) > 0 }
+		writes := func(j from[*question]) bool { return len(j.body.Issue)+len(j.body.Give)+len(j.body.Choose) > 0 }
 		unsaved := slices.ContainsFunc(jobs, writes) && !k.save()
 		for i, job := range jobs {
 			if unsaved && writes(job) {
@@ -173,6 +173,9 @@ func (k *keeper) answer(asker wire.Key, q *question) answer {
 		a.Refusal = errFull
 	}
 	k.admit(k.taking, q.Give)
+	for _, t := range q.Choose {
+		k.choose(t)
+	}
 	return look(k.shelf, func(b *box) answer {
 		a.Holdings, a.Found = lists.Map(q.Read, b.read), b.find(q.Find)
 		return a

@@ -131,11 +131,11 @@ rest. The id of a report signs the removal that it asks for. --all covers no rep
 		if err != nil {
 			return err
 		}
-		if others := slices.DeleteFunc(slices.Clone(items), addsByCode); len(others) < len(items) && slices.ContainsFunc(others, removes) {
+		if others := slices.DeleteFunc(slices.Clone(items), signer.Item.AddsByCode); len(others) < len(items) && slices.ContainsFunc(others, removes) {
 			if err := cmp.Or(s.approve(ctx, decision{approve: others}, false, 0), s.refresh(ctx)); err != nil { // a removal must not wait for the hubs
 				return err
 			}
-			items = lists.Filter(items, addsByCode)
+			items = lists.Filter(items, signer.Item.AddsByCode)
 		}
 		return s.approve(ctx, decision{approve: items}, false, 0)
 	})
@@ -191,12 +191,12 @@ func (s *sitting) approveAll(ctx context.Context) error {
 // approveRemovalsFirst signs the orders of the removals that "approve --all" covers, if other changes wait too, and returns their ids.
 // It passes over in silence what it cannot sign, which is judged again with the rest.
 func (s *sitting) approveRemovalsFirst(ctx context.Context) (begun []wire.Hash, err error) {
-	if lists.Every(s.view.Beside(), func(item signer.Item) bool { return item.Urgent(s.ledger) && !addsByCode(item) }) {
+	if lists.Every(s.view.Beside(), func(item signer.Item) bool { return item.Urgent(s.ledger) && !item.AddsByCode() }) {
 		return nil, nil
 	}
 	items, _ := s.view.RoutineRemovals()
 	items = lists.Filter(items, func(item signer.Item) bool {
-		return !item.Approved && !addsByCode(item) && s.checkVouchers(ctx, item, false) == nil
+		return !item.Approved && !item.AddsByCode() && s.checkVouchers(ctx, item, false) == nil
 	})
 	if len(items) == 0 {
 		return nil, nil

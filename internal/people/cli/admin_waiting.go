@@ -15,23 +15,16 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 	"qmesh/internal/device/enrol"
 	"qmesh/internal/people/inventory"
 )
 
-// byCode starts the reason of a change that "add --waiting" has made. So the log says how its keys came, and "approve" knows to ask the hubs.
-const byCode = "enrolled by code"
-
-func addsByCode(item signer.Item) bool {
-	c := item.Change()
-	return len(c.Add) > 0 && strings.HasPrefix(c.Reason, byCode)
-}
-
 // gather asks the hubs, and trusts neither them nor the daemon.
-func (s *sitting) gather(ctx context.Context, q enrol.Query) (map[enrol.Ticket][]enrol.Slip, error) {
+func (s *sitting) gather(ctx context.Context, q enrol.Query) (api.Gathered, error) {
 	g, err := s.svc.Gather(ctx, q)
 	if err != nil {
-		return nil, err
+		return g, err
 	}
 	s.warn(g.Warnings)
 	var checks errgroup.Group
@@ -43,13 +36,13 @@ func (s *sitting) gather(ctx context.Context, q enrol.Query) (map[enrol.Ticket][
 			return nil
 		})
 	}
-	return g.Slips, checks.Wait()
+	return g, checks.Wait()
 }
 
 // runWaiting approves what another admin has proposed from the same inventory, or else proposes the rows whose devices have asked.
 func (o *rollout) runWaiting(ctx context.Context) error {
-	if o.reason = strings.TrimSuffix(byCode+": "+o.reason, ": "); roster.CheckReason(o.reason) != nil {
-		return usagef("with --waiting a reason has at most %d bytes", roster.MaxReason-len(byCode+": "))
+	if o.reason = strings.TrimSuffix(signer.ByCode+": "+o.reason, ": "); roster.CheckReason(o.reason) != nil {
+		return usagef("with --waiting a reason has at most %d bytes", roster.MaxReason-len(signer.ByCode+": "))
 	}
 	if o.ledger.Roster().Format() < 2 {
 		return fmt.Errorf("%w: enrolment by code needs format 2", roster.ErrOldFormat)
@@ -58,12 +51,15 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	slips, err := o.gather(ctx, enrol.Query{Tickets: slices.Collect(maps.Values(in.tickets))})
+	gathered, err := o.gather(ctx, enrol.Query{Tickets: slices.Collect(maps.Values(in.tickets))})
 	if err = cmp.Or(err, o.refresh(ctx)); err != nil {
 		return err
 	}
-	roll := callRoll(o.view.Roster(), in, slips)
+	roll := callRoll(o.view.Roster(), in, gathered.Slips)
 	o.slips = roll.slips
+	if err := o.choose(ctx, roll.ready, gathered.Moved); err != nil {
+		return err
+	}
 	for _, line := range roll.lines() {
 		o.notef("%s", line)
 	}
@@ -79,6 +75,31 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 	if err = o.run(ctx, inventory.Table{Rows: roll.ready}); err == nil && o.asked && !o.delegated() && o.ledger.Roster().Authority().K > 1 {
 		o.notef("An admin who has the inventory can instead run this same command, which also checks each device against its row.")
 	}
+	return err
+}
+
+// choose tells the hubs under which code each key goes that has moved from a leaked one.
+// It leaves out a key that waits to be added under another name, whose rival must still stop that change.
+func (o *rollout) choose(ctx context.Context, ready []inventory.Row, moved map[enrol.Ticket]bool) error {
+	if len(moved) == 0 {
+		return nil
+	}
+	proposedAs := map[wire.Key][]string{}
+	for _, item := range lists.Filter(o.view.Survey().Waiting, func(item signer.Item) bool { return !item.Rejected }) {
+		for _, m := range item.Change().Add {
+			proposedAs[m.Key] = append(proposedAs[m.Key], m.Name)
+		}
+	}
+	var chosen []enrol.Ticket
+	for _, row := range lists.Filter(ready, inventory.Row.ByCode) {
+		if slip := o.slips[row.Line]; moved[slip.Ticket()] && len(lists.Without(proposedAs[slip.Key], []string{row.Name})) == 0 {
+			chosen = append(chosen, slip.Ticket())
+		}
+	}
+	if len(chosen) == 0 {
+		return nil
+	}
+	_, err := o.svc.Gather(ctx, enrol.Query{Chosen: chosen})
 	return err
 }
 
@@ -158,7 +179,7 @@ func (o *rollout) bearsOut(ctx context.Context, item signer.Item, ready map[stri
 // checkRivals refuses a change that would add a key whose code another key has used, perhaps since it was proposed.
 // Without the inventory it cannot tell whose code that is. Where the hubs cannot be asked, they report a rival once the device is in.
 func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
-	if !addsByCode(item) || item.Decided || item.Stage == signer.Saved {
+	if !item.AddsByCode() || item.Decided || item.Stage == signer.Saved {
 		return nil
 	}
 	added := item.Change().Add
@@ -168,7 +189,7 @@ func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 		return ctx.Err()
 	}
 	rivalled := map[wire.Key]bool{}
-	for _, slips := range gathered {
+	for _, slips := range gathered.Slips {
 		for _, slip := range slips {
 			rivalled[slip.Key] = rivalled[slip.Key] || len(slips) > 1
 		}

@@ -114,7 +114,7 @@ func (c *codeRoll) lines() (lines []string) {
 		format string
 	}{
 		{c.silent, "No request yet from %s: %s."},
-		{c.unknown, "No hub knows the code of %s: %s. Codes end after 30 days, or with the device that issued them. 'qmesh invite --csv' renews them."},
+		{c.unknown, "No hub knows the code of %s: %s. Codes end after 30 days, or with the device that issued them. 'qmesh invite --csv' renews them, so if that device was stolen, empty the column first."},
 		{c.uncoded, "There is no code for %s: %s. 'qmesh invite --csv' gives them one."},
 		{c.phones, "Phones need an inventory of their own, so this leaves out %s: %s."},
 	} {

@@ -81,7 +81,7 @@ func enrolled(r *roster.Roster, row inventory.Row) bool {
 	return member && row.Replace == ""
 }
 
-// inviteByCodes fills in an inventory's codes, and has the hubs take all that it then holds. Used ones are renewed too, so that a second key is still noticed.
+// inviteByCodes fills in an inventory's codes, and has the hubs take all that it then holds. Used ones are renewed too while they last, so that a second key is still noticed.
 func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) error {
 	if info, err := os.Stat(csv); csv == "-" || err == nil && !info.Mode().IsRegular() {
 		return usagef("the codes are written into the inventory, so --csv needs a file")
@@ -96,14 +96,22 @@ func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) er
 	} else if err != nil {
 		return err
 	}
+	spent, err := spentCodes(ctx, svc, l.Roster(), in)
+	if err != nil {
+		return fmt.Errorf("no code was written or renewed: %w", err)
+	}
 	fresh, tickets := map[int]string{}, []enrol.Ticket{}
 	for _, row := range lists.Filter(in.Rows, inventory.Row.ByCode) {
-		if row.Code != "" {
+		if row.Code != "" && !spent[row.Line] {
 			tickets = append(tickets, in.tickets[row.Line])
 		} else if !enrolled(l.Roster(), row) {
 			code := enrol.NewCode(l.Scope().Log)
 			fresh[row.Line], tickets = code.String(), append(tickets, code.Ticket())
 		}
+	}
+	if replaced := lists.Filter(in.Rows, func(row inventory.Row) bool { return spent[row.Line] && fresh[row.Line] != "" }); len(replaced) > 0 {
+		names := lists.Map(replaced, func(row inventory.Row) string { return row.Name })
+		a.notef("A removed device may have used the old code of %s, so each gets a new one.", someOf(names, 20))
 	}
 	if len(tickets) == 0 {
 		return withNext(fmt.Errorf("%s: every row is a member's or a phone's, or has a request", csv), "to replace a member, name it in a column \"replace\"")
@@ -123,6 +131,27 @@ func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) er
 	a.notef("The hubs take requests under %s until %s: %s.", count(len(tickets), "code"), issued.Ends.Format(time.DateOnly), someOf(issued.Hubs, 8))
 	issued.Warnings = orEmpty(issued.Warnings)
 	return report(a, issued, func() { a.printf("%s", issued.Invitation) })
+}
+
+// spentCodes returns the lines whose codes have ended, and may have been used. The hubs have forgotten by whom, so a renewal would give each a second use.
+func spentCodes(ctx context.Context, svc api.Service, r *roster.Roster, in codedInventory) (map[int]bool, error) {
+	removed := map[string]bool{}
+	for gone := range r.AllRemoved() {
+		removed[gone.Name] = true
+	}
+	used := lists.Filter(in.Rows, func(row inventory.Row) bool {
+		return row.ByCode() && row.Code != "" && (enrolled(r, row) || removed[row.Name])
+	})
+	if len(used) == 0 {
+		return nil, nil
+	}
+	held, err := svc.Gather(ctx, enrol.Query{Tickets: lists.Map(used, func(row inventory.Row) enrol.Ticket { return in.tickets[row.Line] })})
+	spent := map[int]bool{}
+	for _, row := range used {
+		_, lasts := held.Slips[in.tickets[row.Line]]
+		spent[row.Line] = !lasts
+	}
+	return spent, err
 }
 
 func (a *app) writeCodes(csv string, file []byte, codes map[int]string) error {

@@ -243,24 +243,40 @@ func (d deskDevice) Verifier() api.Service { return &receiptChecker{Service: d.S
 
 func (d deskDevice) GatherVotes(ctx context.Context) error { return gatherVotes(ctx, d.Service) }
 
-// Vet runs the checks that "qmesh approve" does, for an admin who has signed nothing.
+// Vet and VetCodes run the checks that "qmesh approve" does.
 func (d deskDevice) Vet(ctx context.Context, l *chain.Ledger) (map[string]desk.Findings, error) {
-	const namesOnACard = 100
-	var notes strings.Builder
-	noting := *d.app
-	noting.Stderr = &notes
-	s := &sitting{app: &noting, svc: d.Service, ledger: l, log: l.Scope().Log, mostNamed: namesOnACard}
-	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
+	s, notes := d.sit(l)
 	s.askVouchers(ctx, s.view)
-	all := map[string]desk.Findings{}
-	for _, item := range s.view.Survey().Waiting {
-		notes.Reset()
+	return findings(s, notes, func(item signer.Item) error {
 		err := s.checkVouchers(ctx, item, false)
 		if err == nil && s.view.RivalsASavedEntry(item) {
 			err = s.view.CheckVouchers(false)
 		}
+		return err
+	}), ctx.Err()
+}
+
+func (d deskDevice) VetCodes(ctx context.Context, l *chain.Ledger) (map[string]desk.Findings, error) {
+	s, notes := d.sit(l)
+	return findings(s, notes, func(item signer.Item) error { return s.checkRivals(ctx, item) }), ctx.Err()
+}
+
+// sit returns the sitting of an admin who has signed nothing, and where its notes go.
+func (d deskDevice) sit(l *chain.Ledger) (*sitting, *strings.Builder) {
+	const namesOnACard = 100
+	notes, noting := new(strings.Builder), *d.app
+	noting.Stderr = notes
+	s := &sitting{app: &noting, svc: d.Service, ledger: l, log: l.Scope().Log, mostNamed: namesOnACard}
+	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
+	return s, notes
+}
+
+func findings(s *sitting, notes *strings.Builder, check func(signer.Item) error) map[string]desk.Findings {
+	all := map[string]desk.Findings{}
+	for _, item := range s.view.Survey().Waiting {
+		notes.Reset()
 		var found desk.Findings
-		if err != nil {
+		if err := check(item); err != nil {
 			found.Hold = failureLine(err)
 		}
 		for note := range strings.SplitSeq(notes.String(), "\n") {
@@ -270,5 +286,5 @@ func (d deskDevice) Vet(ctx context.Context, l *chain.Ledger) (map[string]desk.F
 		}
 		all[item.ID] = found
 	}
-	return all, ctx.Err()
+	return all
 }

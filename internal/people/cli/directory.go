@@ -72,7 +72,7 @@ admins. So does any other failure.`,
 	flags.StringVar(&y.keyFile, "key", "", "the delegate's key `FILE`")
 	flags.Float64Var(&y.limits.Share, "max-share", staff.DefaultLimits.Share, "refuse a run that loses over this `PERCENT` of the staff or of their devices")
 	flags.Float64Var(&y.limits.NetworkShare, "max-network-share", staff.DefaultLimits.NetworkShare, "refuse a run that removes over this `PERCENT` of the staff's devices in a network")
-	flags.StringVar(&y.accept, "accept", "", "carry out the refused plan with this `ID`, once you have checked it")
+	flags.StringVar(&y.accept, "accept", "", "accept the plan with this `ID`, once you have checked it")
 	flags.BoolVar(&y.dryRun, "dry-run", false, "show the plan, and change nothing")
 	flags.BoolVar(&install, "install", false, "show the plan, and have the package's timer run this now and every 15 minutes")
 	require(cmd, "key")
@@ -140,11 +140,17 @@ func (y *staffSync) sync(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nobody was removed: %w", err)
 	}
+	if len(plan.Objections) == 0 && y.accept == plan.ID { // to accept a refused plan says only that its people have left
+		plan.Settle()
+	}
 	if err := y.show(plan); err != nil {
 		return err
 	}
 	if len(plan.Objections) > 0 && y.accept != plan.ID {
 		return y.refuse(plan)
+	}
+	if len(plan.Memory.HandedOn) > 0 && len(plan.Objections)+len(plan.Remove) == 0 {
+		y.offer(plan, "each device with a leaver's name belongs to whoever has that name now")
 	}
 	y.sound = true
 	if !y.dryRun {
@@ -189,7 +195,7 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	}
 	devices := y.devices()
 	p, err = staff.Compare(y.memory, list, devices, y.limits, removable)
-	if matters := len(p.Remove)+len(p.Objections) > 0; matters && p.RestsOnAbsence && y.source.changesAsItIsRead() {
+	if p.RestsOnAbsence && y.source.changesAsItIsRead() {
 		var again staff.List
 		if again, err = y.source.read(ctx, y.app); err == nil {
 			list.Accounts = append(list.Accounts, again.Accounts...)
@@ -236,17 +242,22 @@ func (y *staffSync) show(p staff.Plan) error {
 	})
 }
 
-func (y *staffSync) refuse(p staff.Plan) error {
+// offer prints the command that accepts a plan.
+func (y *staffSync) offer(p staff.Plan, condition string) {
 	args := lists.Map(y.arguments(), func(arg string) string {
 		if plainArgument.MatchString(arg) {
 			return arg
 		}
 		return "'" + strings.ReplaceAll(arg, "'", `'\''`) + "'"
 	})
-	y.notef("If all of these people have left, run: qmesh directory sync %s --accept %s", strings.Join(args, " "), p.ID)
+	y.notef("If %s, run: qmesh directory sync %s --accept %s", condition, strings.Join(args, " "), p.ID)
 	if y.accept != "" {
 		y.notef("The plan is no longer %s.", strconv.Quote(y.accept))
 	}
+}
+
+func (y *staffSync) refuse(p staff.Plan) error {
+	y.offer(p, "all of these people have left")
 	return withNext(fmt.Errorf("nobody was removed: %s", strings.Join(p.Objections, ", and ")), "mend the export, or check the plan and accept it")
 }
 

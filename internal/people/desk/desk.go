@@ -37,6 +37,8 @@ type Device interface {
 	api.Service
 	// Vet checks each waiting change against the network, and returns the findings by its id.
 	Vet(ctx context.Context, l *chain.Ledger) (map[string]Findings, error)
+	// VetCodes asks the hubs about enrolment codes. It is apart from Vet so that a slow hub holds up no other card.
+	VetCodes(ctx context.Context, l *chain.Ledger) (map[string]Findings, error)
 	// Verifier returns the daemon behind a check of every receipt, for one removal.
 	Verifier() api.Service
 	// GatherVotes has the daemon fetch what waits at every device, or says why some vote may not have reached it.

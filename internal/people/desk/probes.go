@@ -66,6 +66,7 @@ func (p *probe[T]) ask(ctx context.Context, ask func(context.Context) (T, error)
 type probes struct {
 	alone    probe[bool]
 	findings probe[map[string]Findings]
+	codes    probe[map[string]Findings]
 
 	mu       sync.Mutex
 	removals map[wire.Key]*removal
@@ -159,6 +160,25 @@ func (d *Desk) vet(c *card, l *chain.Ledger) {
 	if !known {
 		found.Hold = "Your desk is still checking that the gateways answer"
 	}
+	c.heed(found)
+}
+
+// vetCodesEvery is longer, since a large roll-out takes the hubs some seconds.
+const vetCodesEvery = 10 * time.Second
+
+// vetCodes withholds approval of devices that came by code until the hubs have been asked for second keys.
+func (d *Desk) vetCodes(c *card, l *chain.Ledger) {
+	found, known := Findings{}, false
+	if all := d.probes.codes.latest(vetCodesEvery, func(ctx context.Context) (map[string]Findings, error) { return d.cfg.Device.VetCodes(ctx, l.Clone()) }); all != nil {
+		found, known = (*all)[c.ID]
+	}
+	if !known {
+		found.Hold = "Your desk is still checking the codes of these devices"
+	}
+	c.heed(found)
+}
+
+func (c *card) heed(found Findings) {
 	c.Warnings = slices.Concat(c.Warnings, found.Warnings)
 	if found.Hold != "" {
 		c.Warnings, c.Approve = append([]string{found.Hold}, c.Warnings...), nil

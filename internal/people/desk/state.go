@@ -128,6 +128,9 @@ func (d *Desk) annotate(c *card, l *chain.Ledger, alone bool) {
 	if c.Vetted {
 		d.vet(c, l)
 	}
+	if c.ByCode && c.Approve != nil {
+		d.vetCodes(c, l)
+	}
 	if slices.Contains(c.Removes, d.device) && !l.Barred(d.device) {
 		c.Warnings = append(slices.Clip(c.Warnings), "This removes your desk's own machine. This page then stops working until your IT lead has given you a new desk.")
 	}

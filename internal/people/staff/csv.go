@@ -22,8 +22,10 @@ const (
 	ignored column = iota
 	ownerColumn
 	idColumn
-	// An account is disabled by "no" in an activeColumn, or by "yes" in a disabledColumn.
+	// An account is disabled by "no" in an activeColumn or a statusColumn, or by "yes" in a disabledColumn.
+	// Only an activeColumn may have no empty cells, since a tick that is left out could mean either.
 	activeColumn
+	statusColumn
 	disabledColumn
 )
 
@@ -32,7 +34,7 @@ var headings = map[string]column{
 	"owner": ownerColumn, "owners": ownerColumn, "deviceowner": ownerColumn,
 	"accountid": idColumn, "objectguid": idColumn, "entryuuid": idColumn,
 	"active": activeColumn, "isactive": activeColumn, "enabled": activeColumn, "accountenabled": activeColumn,
-	"status": activeColumn, "accountstatus": activeColumn, "employmentstatus": activeColumn,
+	"status": statusColumn, "accountstatus": statusColumn, "employmentstatus": statusColumn,
 	"disabled": disabledColumn, "accountdisabled": disabledColumn, "inactive": disabledColumn,
 }
 
@@ -48,7 +50,7 @@ func columnOf(heading string) column {
 var (
 	answers = map[string]bool{"yes": true, "y": true, "true": true, "1": true, "x": true, "no": false, "n": false, "false": false, "0": false}
 	states  = map[string]bool{
-		"": true, "active": true, "enabled": true, "current": true, "on leave": true,
+		"active": true, "enabled": true, "current": true, "on leave": true,
 		"inactive": false, "disabled": false, "left": false, "terminated": false,
 	}
 )
@@ -73,6 +75,7 @@ func ParseCSV(text string, saved time.Time) (l List, unread []string, _ error) {
 		t.columns = append(t.columns, c)
 	}
 	l.File = &Shape{Ended: strings.HasSuffix(text, "\n") || strings.HasSuffix(text, "\r"), Saved: saved}
+	l.File.Marks = slices.Max(t.columns) >= activeColumn
 	return l, unread, t.read(rows, &l)
 }
 
@@ -133,6 +136,11 @@ func (t table) account(cells []string) (Account, error) {
 			return a, fmt.Errorf("%.60q under %q %w", cells[i], t.header[i], err)
 		}
 	}
+	for i, c := range t.columns {
+		if c == activeColumn && len(a.Names) > 0 && nameKey(cells[i]) == "" {
+			return a, fmt.Errorf("the cell under %q is empty, so this person may have left; write yes or no in every row", t.header[i])
+		}
+	}
 	return a, nil
 }
 
@@ -153,7 +161,7 @@ func (a *Account) fill(c column, cell string) error {
 	case c == idColumn:
 		a.ID = strings.Trim(text, "{}")
 	case answered:
-		a.Active = a.Active && answer == (c == activeColumn)
+		a.Active = a.Active && answer == (c != disabledColumn)
 	case stated:
 		a.Active = a.Active && state
 	default:

@@ -55,6 +55,7 @@ func (s Server) Read(ctx context.Context) (l List, _ error) {
 		return l, explain(ctx, err)
 	}
 	defer conn.Close()
+	l.Search = wire.Digest("search/1", append([]string{s.URL, s.Bind, s.Filter}, slices.Sorted(slices.Values(s.Bases))...)).Short()
 	for _, base := range s.Bases {
 		before := len(l.Accounts)
 		if err := s.search(conn, base, &l); err != nil {

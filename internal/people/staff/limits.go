@@ -33,6 +33,8 @@ type loss struct {
 	followed map[string]int
 	all      int
 	going    []Device
+	// handedOn holds the devices that stay for good if the plan is accepted.
+	handedOn []Device
 }
 
 // count leaves out of the loss a device whose removal an earlier run has passed.
@@ -46,24 +48,26 @@ func (l *loss) count(f Finding, passed bool) {
 	}
 	if f.Standing == Left && !passed {
 		l.going = append(l.going, f.Device)
+	} else if f.Standing == HandedOn {
+		l.handedOn = append(l.handedOn, f.Device)
 	}
 }
 
 func (l *loss) id() string {
 	people := lists.Map(l.register.departed(), func(p *person) string { return p.ID })
-	keys := lists.SortedSet(lists.Map(l.going, func(d Device) wire.Key { return d.Key }))
-	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), wire.Encode(keys)}).Short()
+	keys := func(devices []Device) []byte {
+		return wire.Encode(lists.SortedSet(lists.Map(devices, func(d Device) wire.Key { return d.Key })))
+	}
+	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), keys(l.going), keys(l.handedOn)}).Short()
 }
 
 func over(part, whole int, percent float64) bool { return float64(part)*100 > percent*float64(whole) }
 
-func (l *loss) objections(was, is *Shape) []string {
+func (l *loss) objections(m Memory, list List) []string {
 	all := []string{}
 	departed := l.register.departed()
-	if missing := lists.Filter(departed, isAbsent); len(missing) > 0 && was != nil && is != nil {
-		if doubt := l.doubtFile(*was, *is); doubt != "" {
-			all = append(all, doubt)
-		}
+	if doubt := l.doubt(m, list, departed); doubt != "" {
+		all = append(all, doubt)
 	}
 	staff := len(lists.Filter(l.register.before, func(s state) bool { return s == active }))
 	if len(departed) > fewPeople && over(len(departed), staff, l.limits.Share) {
@@ -78,6 +82,23 @@ func (l *loss) objections(was, is *Shape) []string {
 	return all
 }
 
+// doubt says why a list cannot be compared with the one before.
+func (l *loss) doubt(m Memory, list List, departed []*person) string {
+	was, is, missing := m.File, list.File, slices.ContainsFunc(departed, isAbsent)
+	switch {
+	case missing && m.Search != list.Search:
+		return "people are missing from a list that has another source than the one before, or another --base, --bind or --filter"
+	case was == nil || is == nil:
+	case was.Marks && !is.Marks:
+		return `the file no longer has a column that marks leavers, such as "status" or "active"`
+	case len(departed) > 0 && !is.Saved.IsZero() && is.Saved.Before(was.Saved):
+		return "the file is older than the one before, which was saved at " + was.Saved.Local().Format(time.DateTime)
+	case missing:
+		return l.doubtFile(*was, *is)
+	}
+	return ""
+}
+
 // doubtFile says why the people whom a file lacks may not have left. CSV marks no end, so only the last file can show that this one stops early.
 func (l *loss) doubtFile(was, is Shape) string {
 	switch last, known := l.register.byID[was.Last]; {
@@ -87,8 +108,8 @@ func (l *loss) doubtFile(was, is Shape) string {
 		return "the file may be cut short, since its last line has no end"
 	case is.Nameless > was.Nameless:
 		return fmt.Sprintf("the file's rows with no owner have gone from %d to %d", was.Nameless, is.Nameless)
-	case !is.Saved.IsZero() && is.Saved.Before(was.Saved):
-		return "the file is older than the one before, which was saved at " + was.Saved.Local().Format(time.DateTime)
+	case l.register.lastKept != was.Last:
+		return "the file may be cut short, and its rows are in another order than before, which would hide that; sort each export in the same way"
 	}
 	return ""
 }

@@ -14,7 +14,11 @@ import (
 type Memory struct {
 	// People holds everyone whom the directory has ever had.
 	People []person `json:"people"`
-	File   *Shape   `json:"file,omitempty"`
+	// File and Search are those of the last list.
+	File   *Shape `json:"file,omitempty"`
+	Search string `json:"search,omitempty"`
+	// HandedOn holds the owner of each device that was a leaver's, or a namesake's, when the name passed to another account.
+	HandedOn map[wire.Key]string `json:"handed_on,omitempty"`
 	// Noted holds the owners who are not among the staff, and about whom the admins have had their one notice.
 	Noted []string `json:"noted,omitempty"`
 	// Untold holds the notices that no alert has carried yet.

@@ -22,7 +22,7 @@ const (
 	Renamed  Standing = "renamed"
 	// Unstarted is an account that has been disabled ever since it appeared.
 	Unstarted Standing = "not-started"
-	// HandedOn is a name that a leaver had at the last run, and that another account has.
+	// HandedOn is a name that passed from a leaver to another account while the device had it.
 	HandedOn Standing = "name-reused"
 	// Doubtful is a name that may mean a leaver, or someone who stays.
 	Doubtful Standing = "doubtful"
@@ -56,7 +56,9 @@ type Finding struct {
 }
 
 // NeedsAPerson reports whether the device stays although its owner may have left.
-func (f Finding) NeedsAPerson() bool { return f.Standing == Doubtful || f.Standing == Beyond }
+func (f Finding) NeedsAPerson() bool {
+	return f.Standing == Doubtful || f.Standing == Beyond || f.Standing == HandedOn
+}
 
 // A Plan is what one run is to do.
 type Plan struct {
@@ -68,7 +70,7 @@ type Plan struct {
 	Keep   []Finding `json:"left_alone"`
 	// Objections say why the list may be broken. With any, nothing is to be done until a person accepts the plan.
 	Objections []string `json:"objections"`
-	// RestsOnAbsence means that someone who worked at the last run is not in the list at all.
+	// RestsOnAbsence means that someone who had not left at the last run is not in the list at all.
 	RestsOnAbsence bool `json:"-"`
 	// Memory is for the next run, if this plan is carried out.
 	Memory Memory `json:"-"`
@@ -79,7 +81,8 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 	owners := lists.Map(devices, func(d Device) string { return nameKey(d.Owner) })
 	owned := lists.Set(owners)
 	r := newRegister(m, l, func(name string) bool { return owned[name] })
-	p := Plan{Remove: []Finding{}, Keep: []Finding{}, Memory: Memory{People: r.people, File: l.File, Going: map[wire.Key]Asking{}}}
+	p := Plan{Remove: []Finding{}, Keep: []Finding{}}
+	p.Memory = Memory{People: r.people, File: l.File, Search: l.Search, HandedOn: map[wire.Key]string{}, Going: map[wire.Key]Asking{}}
 	for _, person := range r.people {
 		if person.State == active && len(person.Names) > 0 {
 			p.Staff++
@@ -91,6 +94,12 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 	loss := loss{limits: limits, register: r, followed: map[string]int{}}
 	for i, d := range devices {
 		standing := r.standing(owners[i])
+		if standing == Employed && m.HandedOn[d.Key] == owners[i] {
+			standing = HandedOn
+		}
+		if standing == HandedOn {
+			p.Memory.HandedOn[d.Key] = owners[i]
+		}
 		f := Finding{d, standing, meanings[standing]}
 		if standing == Left {
 			if err := removable(d.Key); err != nil {
@@ -111,10 +120,16 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 	}
 	slices.SortFunc(p.Remove, byOwner)
 	slices.SortFunc(p.Keep, byOwner)
-	p.Objections, p.ID = loss.objections(m.File, l.File), loss.id()
+	p.Objections, p.ID = loss.objections(m, l), loss.id()
 	p.RestsOnAbsence = slices.ContainsFunc(r.departed(), isAbsent)
 	p.notice(m)
 	return p, nil
+}
+
+// Settle takes a person's word that each device whose owner's name was handed on belongs to the account that has the name now.
+func (p *Plan) Settle() {
+	p.Keep = slices.DeleteFunc(p.Keep, func(f Finding) bool { return f.Standing == HandedOn })
+	clear(p.Memory.HandedOn)
 }
 
 // notice has the admins told once of each owner whom no run could ever find to have left. So a mistyped owner,
@@ -123,7 +138,7 @@ func (p *Plan) notice(m Memory) {
 	noted, seen, fresh := lists.Set(m.Noted), map[string]bool{}, map[Standing][]string{}
 	for _, f := range p.Keep {
 		mark := string(f.Standing) + " " + nameKey(f.Owner)
-		if seen[mark] || !slices.Contains([]Standing{Unknown, Unstarted, Renamed, HandedOn}, f.Standing) {
+		if seen[mark] || !slices.Contains([]Standing{Unknown, Unstarted, Renamed}, f.Standing) {
 			continue
 		}
 		if seen[mark], p.Memory.Noted = true, append(p.Memory.Noted, mark); !noted[mark] {

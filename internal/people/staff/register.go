@@ -14,6 +14,8 @@ type register struct {
 	byID   map[string]int
 	// holders gives the people who have, or ever had, a name.
 	holders map[string][]int
+	// lastKept is the last account to appear of those that the list before had too.
+	lastKept string
 }
 
 // newRegister is told which names own devices. At the first run, those are the disabled accounts that must once have been in use.
@@ -49,6 +51,9 @@ func (r *register) enter(a Account) {
 	}
 	p := &r.people[i]
 	if p.State == absent {
+		if r.was(i) != absent {
+			r.lastKept = id
+		}
 		p.Names, p.Former, p.Like = nil, slices.Concat(p.Former, p.Names), ""
 	}
 	for _, name := range lists.Map(a.Names, nameKey) {
@@ -66,18 +71,26 @@ func (r *register) enter(a Account) {
 	}
 }
 
-// worked reports whether a person was active at the last run.
-func (r *register) worked(i int) bool { return i < len(r.before) && r.before[i] == active }
-
-// employed reports whether an active account has a name now.
-func (r *register) employed(name string) bool {
-	return slices.ContainsFunc(r.holders[name], func(i int) bool { return r.people[i].State == active && slices.Contains(r.people[i].Names, name) })
+// was returns a person's state at the last run.
+func (r *register) was(i int) state {
+	if i < len(r.before) {
+		return r.before[i]
+	}
+	return absent
 }
 
-// departed returns those who worked at the last run, and under none of their names do now.
+// keeps reports whether a person in this state keeps their devices. Every guard is about those who stop doing so.
+func (s state) keeps() bool { return s == active || s == unstarted }
+
+// inUse reports whether an account that keeps its devices has a name now.
+func (r *register) inUse(name string) bool {
+	return slices.ContainsFunc(r.holders[name], func(i int) bool { return r.people[i].State.keeps() && slices.Contains(r.people[i].Names, name) })
+}
+
+// departed returns those who kept their devices at the last run, and under none of their names do now.
 func (r *register) departed() (people []*person) {
 	for i, was := range r.before {
-		if p := &r.people[i]; was == active && p.State != active && !slices.ContainsFunc(p.Names, r.employed) {
+		if p := &r.people[i]; was.keeps() && !p.State.keeps() && !slices.ContainsFunc(p.Names, r.inUse) {
 			people = append(people, p)
 		}
 	}
@@ -100,7 +113,7 @@ func (r *register) findLookalikes() {
 		return
 	}
 	for i, newcomer := range r.people {
-		if newcomer.State != active || r.worked(i) {
+		if !newcomer.State.keeps() || r.was(i) == newcomer.State {
 			continue
 		}
 		for _, name := range newcomer.Names {
@@ -129,11 +142,11 @@ func (r *register) standing(name string) Standing {
 			count[Renamed]++
 		case p.State == unstarted:
 			count[Unstarted]++
-		case p.State == absent && slices.ContainsFunc(append(lists.Without(p.Names, []string{name}), p.Like), r.employed): // as in a directory that was built afresh
+		case p.State == absent && slices.ContainsFunc(append(lists.Without(p.Names, []string{name}), p.Like), r.inUse): // as in a directory that was built afresh
 			count[Doubtful]++
 		default:
 			count[Left]++
-			hadIt = hadIt || r.worked(i) && p.identified()
+			hadIt = hadIt || r.was(i) == active && p.identified()
 		}
 	}
 	switch {

@@ -33,6 +33,8 @@ type Account struct {
 // A List is what a directory says at one time.
 type List struct {
 	Accounts []Account
+	// Search stands for the server and what it was asked. It is empty for a file.
+	Search string
 	// File is nil for a server, whose protocol says when a list is complete.
 	File *Shape
 }
@@ -45,6 +47,8 @@ type Shape struct {
 	Ended bool `json:"ended"`
 	// Nameless counts the rows with no owner.
 	Nameless int `json:"nameless"`
+	// Marks means that it has a column which can mark leavers.
+	Marks bool `json:"marks"`
 	// Saved is zero if it is not known.
 	Saved time.Time `json:"saved"`
 }

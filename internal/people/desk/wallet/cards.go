@@ -50,6 +50,8 @@ type Card struct {
 	Unchecked bool `json:"unchecked,omitempty"`
 	// Vetted means that it should not be approved until the desk has asked the vouchers.
 	Vetted bool `json:"-"`
+	// ByCode means that it should not be approved until the desk has asked the hubs about its devices' codes.
+	ByCode bool `json:"-"`
 	// Seals are those that the desk must ask about first, if Approve would be the first signature against a voucher.
 	Seals signer.Seals `json:"-"`
 	// Removes holds the devices that it would cut off.
@@ -225,5 +227,6 @@ func (t *Table) waiting(item signer.Item, f *findings) Card {
 		card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
 	}
 	card.Vetted = card.Approve != nil && (touchesVouchers(c) || t.session.RivalsASavedEntry(item))
+	card.ByCode = item.AddsByCode() && !item.NeedsOnlyVotes()
 	return card
 }
