@@ -153,11 +153,11 @@ func (d *delivery) deliver() {
 // admit asks the gate about each of a peer's packets, or each train of them.
 func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 	v, peer := t.cfg.View(), s.PeerKey()
-	pass := t.filter.Gate.Begin(v, t.cfg.Clock.Now())
+	tally := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
+	pass, local := &tally.Pass, bufs[:0]
 	origin := func(from *roster.Member, _ netip.Prefix) bool { return from != nil && from.Key == peer }
 	var last policy.Verdict
 	var cleared clearance
-	local, tally := bufs[:0], t.visits.Begin(&pass)
 	for i, n := 0, 1; i < len(bufs); i, n = i+n, 1 {
 		packet := bufs[i][ippacket.Headroom:]
 		verdict := pass.Check(packet, origin)
@@ -173,7 +173,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			if verdict.Refusal == policy.ErrLapsed {
 				s.Decline(packet)
 			} else if t.mayReset(verdict) {
-				t.reaper.RefuseInbound(peer, &pass, verdict, packet)
+				t.reaper.RefuseInbound(peer, pass, verdict, packet)
 			}
 			continue
 		}
@@ -194,7 +194,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 		switch {
 		case verdict.To != nil:
 			t.counts.rx.add(bufs[i : i+1])
-			t.resubmit(session.NewStaged(&pass, packet))
+			t.resubmit(session.NewStaged(pass, packet))
 		case t.prober.TakeReply(packet):
 			t.counts.rx.add(bufs[i : i+1])
 		default:

@@ -113,8 +113,8 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 		origin = session.CheckedBefore
 	}
 	v, now := t.cfg.View(), t.sessions.Uptime()
-	pass := t.filter.Gate.Begin(v, t.cfg.Clock.Now())
-	tally := t.visits.Begin(&pass)
+	tally := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
+	pass := &tally.Pass
 	defer tally.End()
 	var last policy.Verdict
 	var tos packet.TOS
@@ -134,7 +134,7 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 		if verdict.Over && staged == nil {
 			t.counts.drop(verdict.Refusal, 1)
 			if t.mayReset(verdict) {
-				t.reaper.RefuseOutbound(&pass, verdict, packet)
+				t.reaper.RefuseOutbound(pass, verdict, packet)
 			}
 			continue
 		}
@@ -168,11 +168,11 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 			if verdict.From == nil { // or else it was counted on its way in
 				tally.Passed(&verdict, n, size)
 			}
-			d.pass(&pass, &verdict, bufs[i:i+n])
+			d.pass(pass, &verdict, bufs[i:i+n])
 		case staged != nil:
 			t.hold(p, s, staged[i], now)
 		default:
-			t.hold(p, s, session.NewStaged(&pass, packet), now)
+			t.hold(p, s, session.NewStaged(pass, packet), now)
 		}
 	}
 }

@@ -100,8 +100,8 @@ func segment(from, to netip.Addr, sport, dport uint16, flags header.TCPFlags) []
 
 // carry judges and counts a batch from a peer's tunnel, or from this device if that is nil.
 func (c *clinic) carry(peer *roster.Member, packets ...[]byte) {
-	pass := c.cfg.Pass()
-	tally := c.Begin(&pass)
+	tally := c.Begin(c.cfg.Pass())
+	pass := &tally.Pass
 	origin := func(from *roster.Member, _ netip.Prefix) bool {
 		return from == peer || from != nil && peer != nil && from.Key == peer.Key
 	}

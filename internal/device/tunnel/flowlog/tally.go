@@ -12,8 +12,9 @@ import (
 
 // A Tally sums one batch's packets by flow, so that the journal is locked once for the batch.
 type Tally struct {
+	// Pass judges the batch. It lies here because a pointer to it would put it on the heap for each batch.
+	Pass    policy.Pass
 	journal *Journal
-	pass    *policy.Pass
 	sums    [8]sum
 	used    int
 }
@@ -28,7 +29,7 @@ type sum struct {
 }
 
 // Begin starts to count a batch. Call End after its last packet.
-func (j *Journal) Begin(pass *policy.Pass) Tally { return Tally{journal: j, pass: pass} }
+func (j *Journal) Begin(pass policy.Pass) Tally { return Tally{journal: j, Pass: pass} }
 
 // Passed counts the packet that the gate has just let through, with the rest of its train.
 func (t *Tally) Passed(verdict *policy.Verdict, packets, size int) {
@@ -37,13 +38,13 @@ func (t *Tally) Passed(verdict *policy.Verdict, packets, size int) {
 
 // Refused counts the packet from a peer's tunnel that the gate has just stopped.
 func (t *Tally) Refused(peer wire.Key, verdict *policy.Verdict, size int) {
-	if from, ok := t.pass.Layout().Roster.Member(peer); ok && verdict.Refusal != wire.ErrMalformed {
+	if from, ok := t.Pass.Layout().Roster.Member(peer); ok && verdict.Refusal != wire.ErrMalformed {
 		t.count(from, nil, true, 1, size)
 	}
 }
 
 func (t *Tally) count(from, to *roster.Member, refused bool, packets, size int) {
-	usage := t.pass.Usage()
+	usage := t.Pass.Usage()
 	for i := t.used - 1; i >= 0; i-- {
 		if s := &t.sums[i]; s.Usage == *usage && s.refused == refused {
 			s.packets, s.bytes = s.packets+uint32(packets), s.bytes+uint32(size)
@@ -62,7 +63,7 @@ func (t *Tally) End() {
 	if t.used == 0 {
 		return
 	}
-	j, layout, now := t.journal, t.pass.Layout(), t.pass.Now().Wall.UnixMilli()
+	j, layout, now := t.journal, t.Pass.Layout(), t.Pass.Now().Wall.UnixMilli()
 	j.hot.Lock()
 	if len(j.recent) == 0 {
 		wait.Signal(j.changed)

@@ -77,5 +77,5 @@ func intact(packet []byte) bool {
 	return sum(packet[ipSize:], pseudoSum(packet, len(packet))) == 0xffff
 }
 
-// Complete finishes the checksum of a packet that Join has made of several, for a stack that will check it.
-func Complete(packet []byte) { complete(packet, ipSize, checksumAt(packet)) }
+// Sum adds data to an Internet checksum. Only the last of a packet's pieces may have an odd length.
+func Sum(data []byte, initial uint16) uint16 { return sum(data, initial) }

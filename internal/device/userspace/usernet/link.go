@@ -181,19 +181,46 @@ func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
 	var room [offload.MaxJoined][]byte
 	parts := offload.Join(room[:0], bufs, offset, false)
 	parts[0] = h
-	joined := buffer.NewView(len(h) * len(parts))
-	for _, part := range parts {
-		_, _ = joined.Write(part) // it never fails
-	}
-	if len(parts) > 1 {
-		offload.Complete(joined.AsSlice())
-	}
 	s.repeater.heard(h)
 	l.makeWay(h)
-	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithView(joined)})
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: gather(parts)})
 	l.link.InjectInbound(ipv4.ProtocolNumber, packet)
 	packet.DecRef()
 	return len(parts), nil
+}
+
+// gVisor rounds a block up to a power of two, and copies the whole of the block that holds the IP header. So the
+// headers get a small block of their own, and the rest lies in blocks that leave little unused.
+const headBlock, bodyBlock = 128, 16 << 10
+
+// gather copies the parts that offload.Join has made of some packets.
+func gather(parts [][]byte) (packet buffer.Buffer) {
+	left := 0
+	for _, part := range parts {
+		left += len(part)
+	}
+	head := buffer.NewView(min(left, headBlock))
+	block, summedFrom, sum, joined := head, header.IPv4MinimumSize, uint16(0), len(parts) > 1
+	for _, part := range parts {
+		for len(part) > 0 {
+			if block == nil {
+				block = buffer.NewView(min(left, bodyBlock))
+			}
+			n, _ := block.Write(part[:min(len(part), block.AvailableSize())]) // neither this nor Append ever fails
+			if part, left = part[n:], left-n; left > 0 && !block.Full() {
+				continue
+			}
+			if joined {
+				sum = offload.Sum(block.AsSlice()[summedFrom:], sum)
+			}
+			_ = packet.Append(block)
+			block, summedFrom = nil, 0
+		}
+	}
+	if joined { // Join has left the pseudo-header's sum in the checksum's place
+		header.TCP(head.AsSlice()[header.IPv4MinimumSize:]).SetChecksum(^sum)
+	}
+	return packet
 }
 
 // BatchSize is the most packets that are worth a Read.
