@@ -90,6 +90,23 @@ Of its 37 MB of program, 30 were resident, and no reflection was keeping dead co
 | four batches in flight for each worker that the machine can run, and not for four | half of those batches on two cores |
 | the measured daemon runs a program with no tests and no checker in it | 35.0 MB of program for 37.1. The shipped one has 34.1, so the test still counts more than users pay. **Users gain nothing by it** |
 | unmapping the program's pages after the start. Not chosen | it would lower the figure, and free nothing |
-| one sort for all types. Not tried | Go's 91 copies are 0.9 MB of text, but 147 calls would change |
+| one sort for all types. Tried later, below | Go's 91 copies are 0.9 MB of text, but 147 calls would change |
 
 Together the first two gave 45.9 to 47.9 MB in six runs on a busy machine.
+
+## Generic code, and gVisor's blocks
+
+With enrolment, the directory and the auditor's commands, the test gave 48.2 to 49.3 MB on a busy machine. The page map showed 29 MB of the 36 MB program resident, since the kernel maps
+64 KiB around each page that is used. So code that a daemon never runs costs it nearly as much as code that it does. What packages allocate as they start is about 1 MB in all, and was left alone.
+
+| change | effect |
+|---|---|
+| `lists.Sort` for short lists, and decoders in `wire` and `api` that all types share | 1.5 MB less program. 77 copies of a sort became 19 |
+| the IP header in a block of its own. gVisor shared it, and so copied each incoming frame once more | with the row above, 46.5 to 47.3 MB against 48.2 to 49.3, in four alternate runs each |
+| blocks of 16 KiB for the rest. A write of 32 KiB had taken a block of 64 | less garbage, and no gain in the peak that stood out of the noise |
+| the gate's pass on the stack, where the journal of visits had moved it to the heap | 14% less garbage, and again no clear gain in the peak |
+| all of these, at a load average of 160 | 47.0 to 47.7 MB against 48.7 to 49.2, in four alternate runs each. The worst of 20 runs along the way was 48.3 |
+| and a collector that gives 4 MiB of room only as far as 7 MiB. Not kept | 47.2 to 47.6 MB against 46.9 to 48.1 |
+
+I expected the incoming blocks to matter more. When the device is short of processors, its live heap is mostly five full send buffers of 512 KiB. Smaller ones on a short path are the next thing to try, and need a measure of their cost in speed.
+The cost in time of the shared sort was not measured. Keys, pointers and long lists keep Go's own.

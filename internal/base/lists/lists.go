@@ -1,4 +1,4 @@
-// Package lists has the operations on slices that package slices lacks. None changes its arguments.
+// Package lists has the operations on slices that package slices lacks. Only Sort and SortStable change their arguments.
 package lists
 
 import (

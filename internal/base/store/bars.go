@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -61,7 +62,7 @@ func readBars(name string, log wire.Hash) (slots []barSlot, err error) {
 			slots = append(slots, s)
 		}
 	}
-	slices.SortFunc(slots, func(a, b barSlot) int { return cmp.Compare(a.count, b.count) })
+	lists.Sort(slots, func(a, b barSlot) int { return cmp.Compare(a.count, b.count) })
 	return slots, err
 }
 

@@ -101,12 +101,14 @@ func fieldOf(t reflect.Type, key uint64) reflect.Type {
 }
 
 // Measure refuses data that would take far more memory as a T than its length.
-func Measure[T any](data []byte) error {
+func Measure[T any](data []byte) error { return measure(data, reflect.TypeFor[T]()) }
+
+func measure(data []byte, t reflect.Type) error {
 	if len(data) <= measureAbove || decoder.Wellformed(data) != nil {
 		return nil //nolint:nilerr // the decoder names what is wrong, before it allocates
 	}
 	m := meter{Reader: Reader{rest: data}}
-	m.item(reflect.TypeFor[T]())
+	m.item(t)
 	if m.bytes > baseFootprint+footprintPerByte*uint64(len(data)) {
 		return fmt.Errorf("%w: it would take far more memory than its %d bytes", ErrOversized, len(data))
 	}

@@ -35,18 +35,23 @@ func TrimToken(digits string) string {
 // ParseToken is the inverse of Token. It ignores the white space that mail and
 // text messages put into long lines.
 func ParseToken[T any](prefix, text string) (v T, err error) {
+	err = parseToken(prefix, text, &v)
+	return v, err
+}
+
+func parseToken(prefix, text string, v any) error {
 	if len(text) > MaxToken {
-		return v, fmt.Errorf("%w: longer than %d bytes", ErrOversized, MaxToken)
+		return fmt.Errorf("%w: longer than %d bytes", ErrOversized, MaxToken)
 	}
 	text = strings.Join(strings.Fields(text), "")
 	body, ok := strings.CutPrefix(text, prefix+":")
 	if !ok {
-		return v, fmt.Errorf("%w: want a line that starts with %q, not %.24q", ErrMalformed, prefix+":", text)
+		return fmt.Errorf("%w: want a line that starts with %q, not %.24q", ErrMalformed, prefix+":", text)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(body)
 	n := len(data) - crc32.Size
 	if err != nil || n < 0 || binary.BigEndian.Uint32(data[n:]) != crc32.ChecksumIEEE(data[:n]) {
-		return v, fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", ErrTruncated, prefix)
+		return fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", ErrTruncated, prefix)
 	}
-	return Decode[T](data[:n])
+	return decode(data[:n], v)
 }

@@ -61,7 +61,7 @@ func signedWithin(times []time.Time, quorum int) span {
 	if len(times) == 0 {
 		return span{longAgo, longAgo}
 	}
-	slices.SortFunc(times, time.Time.Compare)
+	lists.Sort(times, time.Time.Compare)
 	first := momentOf(times[0], longAgo)
 	if len(times) < quorum { // a reseat adopted it
 		return span{first, first}

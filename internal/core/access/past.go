@@ -61,7 +61,7 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 func longestLease(h *chain.History, d *dates, at moment, last int) (longest moment) {
 	length := func(m *chain.Mandate) moment { return moment(m.Authority.Lease.Milliseconds()) }
 	steps, replaced := h.Mandates, len(d.entries)
-	for _, ref := range slices.Backward(slices.SortedFunc(maps.Keys(steps), func(a, b chain.Ref) int { return int(a.Position) - int(b.Position) })) {
+	for _, ref := range slices.Backward(lists.Sorted(maps.Keys(steps), func(a, b chain.Ref) int { return int(a.Position) - int(b.Position) })) {
 		if p := int(ref.Position); p <= last && d.inForce(p, replaced).until+length(steps[ref]) > at {
 			longest = max(longest, length(steps[ref]))
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"qmesh/internal/base/lists"
 )
 
 // A tally sums up what the rosters so far have given one source.
@@ -114,7 +116,7 @@ func (s *sweep) finish(end int) []Device {
 				}
 			}
 		}
-		slices.SortFunc(d.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
+		lists.Sort(d.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
 		devices = append(devices, d)
 	}
 	return sorted(devices)

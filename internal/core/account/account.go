@@ -137,7 +137,7 @@ func (r Removal) OrApprovers(change wire.Hash, tallies []chain.Tally, admins *ro
 	for _, a := range tallies[i].Approvals {
 		r.Signers = append(r.Signers, Signature{AdminName(admins, a.Admin), a.Admin, a.Time()})
 	}
-	slices.SortFunc(r.Signers, earliestFirst)
+	lists.Sort(r.Signers, earliestFirst)
 	return r
 }
 
@@ -192,7 +192,7 @@ func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire
 	for _, admin := range signers {
 		r.Signers = append(r.Signers, Signature{AdminName(admins, admin), admin, d.signedAt(admin, votes)})
 	}
-	slices.SortFunc(r.Signers, earliestFirst)
+	lists.Sort(r.Signers, earliestFirst)
 }
 
 // AdminName gives the start of the key for one who is no admin.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -162,7 +163,7 @@ func Suspensions(disk store.Reader) (map[uint64][]Suspension, error) {
 		}
 	}
 	for _, list := range all {
-		slices.SortStableFunc(list, func(a, b Suspension) int { return cmp.Compare(a.From, b.From) })
+		lists.SortStable(list, func(a, b Suspension) int { return cmp.Compare(a.From, b.From) })
 	}
 	return all, nil
 }

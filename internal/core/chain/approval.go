@@ -86,7 +86,7 @@ func (t Tally) filter(keep func(Approval) bool) Tally {
 // With returns t with the approvals of another tally in place of their admins' own.
 func (t Tally) With(fresh Tally) Tally {
 	all := slices.Concat(fresh.Approvals, t.Approvals)
-	slices.SortStableFunc(all, func(a, b Approval) int { return a.Admin.Compare(b.Admin) })
+	lists.SortStable(all, func(a, b Approval) int { return a.Admin.Compare(b.Admin) })
 	return Tally{Change: fresh.Change, Approvals: slices.CompactFunc(all, func(a, b Approval) bool { return a.Admin == b.Admin })}
 }
 

@@ -268,7 +268,7 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 	chosen := map[wire.Hash]struct{}{}
 	for _, key := range keys {
 		ids := slices.Clone(l.book.naming[key])
-		slices.SortStableFunc(ids, func(a, b wire.Hash) int {
+		lists.SortStable(ids, func(a, b wire.Hash) int {
 			x, y := l.book.orders[a], l.book.orders[b]
 			return cmp.Or(cmp.Compare(len(x.Keys)*len(y.Sigs), len(y.Keys)*len(x.Sigs)), a.Compare(b))
 		})

@@ -91,7 +91,7 @@ func (l *Ledger) openListed(entries []Entry) (listed []*Node, err error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(listed, bySlot)
+	lists.Sort(listed, bySlot)
 	followed := map[wire.Hash]bool{}
 	for _, n := range slices.Backward(listed) {
 		if held := l.byHash[n.Hash]; followed[n.Hash] || held != nil && held.Saved {
@@ -105,7 +105,7 @@ func (l *Ledger) openListed(entries []Entry) (listed []*Node, err error) {
 // Changes that are not among those preferred come first, so that they hold none of those back.
 func rank(listed []*Node, changes map[wire.Hash]*roster.Change, preferred []wire.Hash) (ids []wire.Hash) {
 	byParent := func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) }
-	for _, n := range slices.Backward(slices.SortedFunc(slices.Values(listed), byParent)) {
+	for _, n := range slices.Backward(lists.Sorted(slices.Values(listed), byParent)) {
 		for i, id := range slices.Backward(n.IDs) {
 			if changes[id] == nil {
 				changes[id], ids = &n.Changes[i], append(ids, id)
@@ -117,7 +117,7 @@ func rank(listed []*Node, changes map[wire.Hash]*roster.Change, preferred []wire
 	for i, id := range preferred {
 		place[id] = i + 1
 	}
-	slices.SortStableFunc(ids, func(a, b wire.Hash) int {
+	lists.SortStable(ids, func(a, b wire.Hash) int {
 		return cmp.Or(cmp.Compare(place[a], place[b]), cmp.Compare(changes[a].Made, changes[b].Made))
 	})
 	return ids

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
@@ -260,7 +260,7 @@ func (l *Ledger) openPending() error {
 		l.lock = &lock
 	}
 	records := readAll[Record](&l.disk, nodePrefix)
-	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.Entry.Header.Position, b.Entry.Header.Position) })
+	lists.SortStable(records, func(a, b Record) int { return cmp.Compare(a.Entry.Header.Position, b.Entry.Header.Position) })
 	for _, r := range records {
 		judges := l.mandateOf(r.Entry.Header.Admins)
 		if h := &r.Entry.Header; h.checkFormat() != nil {

@@ -67,7 +67,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	}
 	body.Changes = fitted(body.Changes, p.CanWait)
 	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
-	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
+	lists.SortStable(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
 	n := parent.Extend(h, body)
 	if err := n.Header.checkShape(); err != nil {
 		return Entry{}, err

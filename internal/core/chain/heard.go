@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -41,7 +42,7 @@ func (l *Ledger) HeardInAnyFormat(self wire.Key, keys []wire.Key, changes []wire
 			heard = append(heard, Serial{Admin: admin.Key, Serial: last})
 		}
 	}
-	slices.SortFunc(heard, bySerialsAdmin)
+	lists.Sort(heard, bySerialsAdmin)
 	return heard
 }
 
@@ -51,7 +52,7 @@ var recoveredWord = Serial{Admin: wire.Key(RecoveredMark)}
 
 // WithRecoveredMark returns what a vote of those formats says if its admin's record was recovered.
 func WithRecoveredMark(heard Heard) Heard {
-	return slices.SortedFunc(slices.Values(append(slices.Clip(heard), recoveredWord)), bySerialsAdmin)
+	return lists.Sorted(slices.Values(append(slices.Clip(heard), recoveredWord)), bySerialsAdmin)
 }
 
 func bySerialsAdmin(a, b Serial) int { return a.Admin.Compare(b.Admin) }

@@ -151,7 +151,7 @@ func counted(h *Header, votes []Vote) []Vote {
 // merged returns some votes with others in place of their admins' earlier ones, in order of admin.
 func merged(held, fresh []Vote) []Vote {
 	all := slices.Concat(fresh, held)
-	slices.SortStableFunc(all, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
+	lists.SortStable(all, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
 	return slices.CompactFunc(all, func(a, b Vote) bool { return a.Admin == b.Admin })
 }
 

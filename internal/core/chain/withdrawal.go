@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/removal"
 )
@@ -172,7 +173,7 @@ func InReadingOrder(words []Withdrawal) []Withdrawal {
 		}
 		return math.MaxUint64
 	}
-	return slices.SortedStableFunc(slices.Values(words), func(a, b Withdrawal) int { return cmp.Compare(rank(b), rank(a)) })
+	return lists.SortedStable(slices.Values(words), func(a, b Withdrawal) int { return cmp.Compare(rank(b), rank(a)) })
 }
 
 // partWords parts a bundle's words into the present admins', and those that must wait for its entries.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -140,7 +141,7 @@ func (n *Node) agreed(all []word) (_ word, ok bool) {
 		return word{}, false
 	}
 	mth := func(compare func(a, b word) int) word {
-		slices.SortFunc(all, compare)
+		lists.Sort(all, compare)
 		return all[len(all)-m]
 	}
 	heard := mth(func(a, b word) int { return cmp.Compare(a.heard, b.heard) }).heard

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 )
@@ -150,13 +151,13 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 	if len(c.grants) < m {
 		return
 	}
-	slices.SortStableFunc(c.grants, func(a, b dating) int { return cmp.Compare(b.made, a.made) })
+	lists.SortStable(c.grants, func(a, b dating) int { return cmp.Compare(b.made, a.made) })
 	newest := c.grants[m-1].made
 	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.made < newest })
-	slices.SortStableFunc(c.grants, func(a, b dating) int { return cmp.Compare(a.origin, b.origin) })
+	lists.SortStable(c.grants, func(a, b dating) int { return cmp.Compare(a.origin, b.origin) })
 	claimed, disagree := c.grants[m-1].origin, c.grants[m-1].least-c.grants[0].origin > dateSlack
 	// At least one of any M is honest, so the M-th latest is never ahead.
-	sure := slices.SortedFunc(slices.Values(c.grants), func(a, b dating) int { return cmp.Compare(b.least, a.least) })[m-1].least
+	sure := lists.Sorted(slices.Values(c.grants), func(a, b dating) int { return cmp.Compare(b.least, a.least) })[m-1].least
 	if !disagree || len(c.grants) >= 2*m-1 {
 		c.accept(claimed, sure)
 		c.dispute = nil

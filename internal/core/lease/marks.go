@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -120,7 +121,7 @@ func (k *Keeper) toldTime(from wire.Key, r *Reading) {
 	case t.sightings[i].at < made: // the first reading for a nonce is the closest to it
 		t.sightings[i] = sighting{from, r.Clock, made}
 	}
-	slices.SortStableFunc(t.sightings, func(a, b sighting) int { return cmp.Compare(b.at, a.at) })
+	lists.SortStable(t.sightings, func(a, b sighting) int { return cmp.Compare(b.at, a.at) })
 	t.sightings = t.sightings[:min(len(t.sightings), maxMarks)]
 }
 

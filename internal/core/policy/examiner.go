@@ -11,6 +11,7 @@ import (
 	"go4.org/netipx"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -43,7 +44,7 @@ func NewExaminer(r *roster.Roster) *Examiner {
 			}
 		}
 	}
-	slices.SortFunc(x.borders, netip.Addr.Compare)
+	lists.Sort(x.borders, netip.Addr.Compare)
 	x.borders = slices.Compact(x.borders)
 	for _, m := range x.all {
 		if x.kinds[m.Key] = m.Name; !x.named[m.Key] && len(m.Routes) == 0 {

@@ -2,9 +2,9 @@ package receipt
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 )
@@ -50,7 +50,7 @@ type cabinet struct {
 }
 
 func (d *cabinet) resume(storage Storage, held []Filed) {
-	slices.SortFunc(held, func(a, b Filed) int { return cmp.Compare(a.Serial, b.Serial) })
+	lists.Sort(held, func(a, b Filed) int { return cmp.Compare(a.Serial, b.Serial) })
 	d.storage = storage
 	for _, f := range held {
 		d.hold(f.Barred, f.Receipt)

@@ -92,7 +92,7 @@ func (c *Service) Inquire(now time.Duration, barred wire.Key) Report {
 			r.Former = append(r.Former, s)
 		}
 	}
-	slices.SortFunc(r.Former, func(a, b Signed) int { return a.Key.Compare(b.Key) })
+	lists.Sort(r.Former, func(a, b Signed) int { return a.Key.Compare(b.Key) })
 	r.Since, r.Contained = c.contained(q)
 	r.PassedOver, r.Counting = c.awaited(q), len(r.Missing) > 0 && now-q.began < countingTakes
 	return r

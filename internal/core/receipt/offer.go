@@ -12,7 +12,7 @@ import (
 // signOwed returns one message's worth of receipts for some removals. Any others are signed only on demand.
 // The smallest removals come first, so that no large one keeps a theft's receipt out.
 func (c *Service) signOwed(owed [][]wire.Key) (offer []Signed, _ error) {
-	slices.SortStableFunc(owed, func(a, b []wire.Key) int { return len(a) - len(b) })
+	lists.SortStable(owed, func(a, b []wire.Key) int { return len(a) - len(b) })
 	var listed, single []wire.Key
 	var tried []*list
 	for _, key := range slices.Concat(owed...) {

@@ -118,9 +118,9 @@ func approvalsIn(sigs []Signature) []Approval {
 // open authorities. It returns nil if they hold none. It leaves out what only seconds a removal, if it can.
 func Certify(orders []Order, judges *Judges, bases ...*Authority) Certificate {
 	orders = slices.Clone(orders)
-	slices.SortStableFunc(orders, func(a, b Order) int { return cmp.Compare(len(a.Keys), len(b.Keys)) })
+	lists.SortStable(orders, func(a, b Order) int { return cmp.Compare(len(a.Keys), len(b.Keys)) })
 	all := SignaturesIn(orders)
-	slices.SortStableFunc(all, func(a, b Signature) int { return cmp.Compare(b.rank(), a.rank()) })
+	lists.SortStable(all, func(a, b Signature) int { return cmp.Compare(b.rank(), a.rank()) })
 	deciding := lists.Filter(all, Signature.Approves)
 	for _, base := range bases {
 		// An admin who invents both an authority and a withdrawal could spoil the first two tries.

@@ -103,7 +103,7 @@ func Standing(sigs []Signature) []Signature {
 	}
 	// An admin who has signed in many ways comes last, where it costs one pass.
 	all := slices.Concat(best, rest)
-	slices.SortStableFunc(all, func(a, b Signature) int {
+	lists.SortStable(all, func(a, b Signature) int {
 		return cmp.Or(cmp.Compare(versions[a.Admin], versions[b.Admin]), a.Admin.Compare(b.Admin))
 	})
 	trials := 0

@@ -114,7 +114,7 @@ func (o Order) SignedBy(admin wire.Key) bool {
 // With returns the order with some signatures in place of their admins' others, in order of admin.
 func (o Order) With(sigs []Signature) Order {
 	o.Sigs = slices.Concat(sigs, o.Sigs)
-	slices.SortStableFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
+	lists.SortStable(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
 	o.Sigs = slices.CompactFunc(o.Sigs, func(a, b Signature) bool { return a.Admin == b.Admin })
 	return o
 }

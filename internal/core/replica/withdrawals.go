@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/view"
@@ -45,7 +46,7 @@ func (r *Replica) receiveWithdrawals(from wire.Key, list []chain.Withdrawal) err
 
 // nameWithdrawals puts the shortest first, so that one admin's long ones keep no others waiting.
 func (h *holdings) nameWithdrawals() {
-	slices.SortStableFunc(h.pending.Withdrawals, func(a, b chain.Withdrawal) int {
+	lists.SortStable(h.pending.Withdrawals, func(a, b chain.Withdrawal) int {
 		return cmp.Compare(len(a.Keys)+len(a.Changes), len(b.Keys)+len(b.Changes))
 	})
 	for _, w := range h.pending.Withdrawals {

@@ -140,7 +140,7 @@ type Book struct {
 // Open resumes from the stored entries.
 func Open(scope wire.Scope, host Host, facts Facts, stored []*Entry) *Book {
 	b := &Book{scope: scope, host: host, byID: map[wire.Hash]*Entry{}, open: stored, reportAt: pace.Never}
-	slices.SortFunc(stored, byArrival)
+	lists.Sort(stored, byArrival)
 	for _, e := range stored {
 		b.byID[e.Report.Claim.ID()], b.arrivals = e, e.Arrival
 	}
@@ -155,7 +155,7 @@ func (b *Book) Update(facts Facts) {
 	if !slices.Equal(facts.Outdated, b.facts.Outdated) {
 		b.open = append(b.open, lists.Filter(b.closed, facts.keepsOpen)...)
 		b.closed = slices.DeleteFunc(b.closed, facts.keepsOpen)
-		slices.SortFunc(b.open, byArrival)
+		lists.Sort(b.open, byArrival)
 		b.repeats = nil // every link is sent them
 	}
 	b.facts = facts

@@ -146,7 +146,7 @@ func (st subnetStep) follow() {
 			table[i].ID = st.newSubnet(s.Route(), s.State).ID
 		}
 	}
-	slices.SortFunc(table, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
+	lists.Sort(table, func(a, b Subnet) int { return cmp.Compare(a.ID, b.ID) })
 	st.settings.Subnets = withoutSettled(table)
 }
 

@@ -154,7 +154,7 @@ func (d *draft) checkDelegation(g *Delegation) error {
 
 func (d *draft) putDelegation(g Delegation) {
 	all := append(lists.Filter(d.Delegations(), func(o Delegation) bool { return o.Key != g.Key }), g)
-	slices.SortFunc(all, func(a, b Delegation) int { return a.Key.Compare(b.Key) })
+	lists.Sort(all, func(a, b Delegation) int { return a.Key.Compare(b.Key) })
 	d.settings.Delegations = all
 }
 

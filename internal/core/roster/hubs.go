@@ -73,7 +73,7 @@ func HubKeys(hubs []Hub) []wire.Key { return lists.Map(hubs, func(h Hub) wire.Ke
 // listings returns those of AddHubs that are well formed, sorted, and one for each key.
 func (c *Change) listings() []Hub {
 	hubs := lists.Filter(c.AddHubs[:min(len(c.AddHubs), MaxHubs)], func(h Hub) bool { return h.check() == nil })
-	slices.SortFunc(hubs, func(a, b Hub) int { return compareHubs(&a, &b) })
+	lists.Sort(hubs, func(a, b Hub) int { return compareHubs(&a, &b) })
 	return slices.CompactFunc(hubs, func(a, b Hub) bool { return a.Key == b.Key })
 }
 

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/trie"
 	"qmesh/internal/base/wire"
 )
@@ -60,7 +61,7 @@ func (r *Roster) removedIn(part int) (all []Removed) {
 			all = append(all, gone)
 		}
 	}
-	slices.SortFunc(all, func(a, b Removed) int { return a.Key.Compare(b.Key) })
+	lists.Sort(all, func(a, b Removed) int { return a.Key.Compare(b.Key) })
 	return all
 }
 

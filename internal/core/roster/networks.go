@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/trie"
 	"qmesh/internal/base/wire"
 )
@@ -108,7 +109,7 @@ func (r *Roster) Networks() (all []Network) {
 		}
 		all = append(all, *n)
 	}
-	slices.SortFunc(all, func(a, b Network) int { return strings.Compare(a.Name, b.Name) })
+	lists.Sort(all, func(a, b Network) int { return strings.Compare(a.Name, b.Name) })
 	return all
 }
 

@@ -30,6 +30,6 @@ func (d *draft) logReleases(more []Release) {
 		return
 	}
 	all := lists.Filter(slices.Concat(d.settings.Releases, more), func(r Release) bool { return d.Has(r.Device) && d.authority.IsAdmin(r.Signer) })
-	slices.SortFunc(all, Release.compare)
+	lists.Sort(all, Release.compare)
 	d.settings.Releases = slices.Compact(all)
 }

@@ -3,6 +3,7 @@ package seal
 import (
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
@@ -59,7 +60,7 @@ func (s *state) covers(b chain.Ballot) bool {
 // earlier copies of s unchanged.
 func (s *state) addEcho(b chain.Ballot) {
 	s.Echoes = append(slices.DeleteFunc(slices.Clone(s.Echoes), func(e chain.Ballot) bool { return e.Target == b.Target }), b)
-	slices.SortStableFunc(s.Echoes, func(a, b chain.Ballot) int { return a.Round.Compare(b.Round) })
+	lists.SortStable(s.Echoes, func(a, b chain.Ballot) int { return a.Round.Compare(b.Round) })
 }
 
 func (s *state) setLock(lock *chain.Certificate) {

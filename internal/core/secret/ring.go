@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/reply"
 	"qmesh/internal/base/wire"
@@ -164,7 +165,7 @@ func (r *Ring) take(from wire.Key, s Secret) bool {
 		return epoch != 0
 	}
 	held := append(slices.Clone(r.held), Held{Epoch: epoch, Secret: s})
-	slices.SortFunc(held, func(a, b Held) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	lists.Sort(held, func(a, b Held) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	r.held, r.opener = held[:min(len(held), maxHeld)], nil
 	r.cfg.Host.Save(wire.Encode(stored{Version: storedVersion, Held: r.held}))
 	for _, peer := range r.cfg.Host.Onward(from) {

@@ -43,7 +43,7 @@ func EachTogether(r *roster.Roster, waiting []Item, rank func(Item) int) iter.Se
 		groups := lists.Map(r.Groups(lists.Map(shaping, Item.Change)), func(places []int) []Item {
 			return lists.Map(places, func(i int) Item { return shaping[i] })
 		})
-		slices.SortStableFunc(groups, func(a, b []Item) int { return slices.Min(lists.Map(a, rank)) - slices.Min(lists.Map(b, rank)) })
+		lists.SortStable(groups, func(a, b []Item) int { return slices.Min(lists.Map(a, rank)) - slices.Min(lists.Map(b, rank)) })
 		backdrop{r, r, r}.each(groups, yield)
 	}
 }

@@ -242,7 +242,7 @@ func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []cha
 			drops[n.Hash] = lists.Filter(n.IDs, func(id wire.Hash) bool { return !carried[id] })
 		}
 	}
-	slices.SortStableFunc(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
+	lists.SortStable(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
 	room := chain.MaxListed / 2 // the rest is for this admin's own votes
 	return lists.Filter(entries, func(e chain.Entry) bool {
 		room -= len(drops[e.Header.Hash()])

@@ -325,7 +325,7 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	}
 	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
 	orders := b.Ledger.Orders()
-	slices.SortStableFunc(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
+	lists.SortStable(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
 	turnedDown := map[wire.Hash]bool{}
 	for _, h := range b.order {
 		if h.removal && len(h.Remove) > 1 {

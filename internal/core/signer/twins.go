@@ -99,7 +99,7 @@ func (h haul) spares(c *named) bool {
 func (s *Session) leadingRemovals() (leading []*named) {
 	base, followed := s.Base(), map[wire.Hash]bool{}
 	lastFirst := func(a, b *chain.Node) int { return b.Header.Slot.Compare(a.Header.Slot) }
-	for _, n := range slices.SortedStableFunc(slices.Values(s.Nodes), lastFirst) {
+	for _, n := range lists.SortedStable(slices.Values(s.Nodes), lastFirst) {
 		if n.Header.Reseat || s.Void(&n.Header) || n.Header.Slot.Compare(base.Header.Slot) <= 0 {
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"qmesh/internal/base/lists"
 )
 
 // fit returns at most room lines that sum to the same. It frees a quarter of the room, so that it seldom runs.
@@ -12,7 +14,7 @@ func fit(lines []Line, room int) []Line {
 		return lines
 	}
 	lines = foldPaths(lines, max(room/2, 2))
-	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(a.Path.compare(b.Path), cmp.Compare(a.First, b.First)) })
+	lists.Sort(lines, func(a, b Line) int { return cmp.Or(a.Path.compare(b.Path), cmp.Compare(a.First, b.First)) })
 	return slices.Clone(mergeTimes(lines, room*3/4))
 }
 
@@ -59,7 +61,7 @@ func heaviestFirst(lines []Line, by func(Path) Path) (groups [][]Line) {
 		}
 		groups[i] = append(groups[i], l)
 	}
-	slices.SortStableFunc(groups, func(a, b []Line) int { return cmp.Compare(Bytes(b), Bytes(a)) })
+	lists.SortStable(groups, func(a, b []Line) int { return cmp.Compare(Bytes(b), Bytes(a)) })
 	return groups
 }
 

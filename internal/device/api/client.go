@@ -122,11 +122,16 @@ func (c *Client) send(ctx context.Context, name string, body io.Reader, read fun
 }
 
 func call[Out, In any](ctx context.Context, c *Client, name string, in In) (out Out, err error) {
-	body, err := json.Marshal(in)
-	if err == nil {
-		err = c.post(ctx, name, bytes.NewReader(body), func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
-	}
+	err = c.exchange(ctx, name, in, &out)
 	return out, err
+}
+
+func (c *Client) exchange(ctx context.Context, name string, in, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	return c.post(ctx, name, bytes.NewReader(body), func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(out) })
 }
 
 // Status implements Service.

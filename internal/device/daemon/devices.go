@@ -97,7 +97,7 @@ func (d *Daemon) Devices(ctx context.Context) ([]api.Device, error) {
 		}
 		devices = append(devices, device)
 	}
-	slices.SortFunc(devices, func(a, b api.Device) int { return strings.Compare(a.Name, b.Name) })
+	lists.Sort(devices, func(a, b api.Device) int { return strings.Compare(a.Name, b.Name) })
 	return devices, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
@@ -182,7 +183,7 @@ func approvals(t chain.Tally, admins *roster.Authority) (all []account.Signature
 	for _, a := range t.Approvals {
 		all = append(all, account.Signature{Admin: signer.AdminName(admins, a.Admin), Key: a.Admin, Time: a.Time()})
 	}
-	slices.SortFunc(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	lists.Sort(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
 	return all
 }
 
@@ -192,10 +193,10 @@ func signatures(votes []chain.Vote, admins *roster.Authority) (all []account.Sig
 	for i, vote := range votes {
 		all[i] = account.Signature{Admin: signer.AdminName(admins, vote.Admin), Key: vote.Admin, Time: vote.Time()}
 	}
-	if slices.SortFunc(all, func(a, b account.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
+	if lists.Sort(all, func(a, b account.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
 		quorate = all[min(admins.K, len(all))-1].Time
 	}
-	slices.SortFunc(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	lists.Sort(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
 	return all, quorate
 }
 

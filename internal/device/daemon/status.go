@@ -194,7 +194,7 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 	for network, devices := range homes {
 		s.Sites = append(s.Sites, api.Site{Network: network, Devices: devices})
 	}
-	slices.SortFunc(s.Sites, func(a, b api.Site) int {
+	lists.Sort(s.Sites, func(a, b api.Site) int {
 		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Voucher, b.Voucher))
 	})
 	s.Warnings = append(s.Warnings, limitWarnings(r)...)

@@ -193,7 +193,7 @@ func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.
 		m, _ := l.Roster().Member(s.Key)
 		a.Receipts = append(a.Receipts, newReceipt(m.Name, m.Networks[0], s))
 	}
-	slices.SortFunc(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
+	lists.Sort(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
 	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
 }
 

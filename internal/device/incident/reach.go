@@ -79,7 +79,7 @@ func newReach(e Evidence, l *chain.Ledger, a *Account, trace Trace) *Reach {
 		reach.addRemoved(r, a, trace, stated)
 	}
 	slices.Sort(reach.Silent)
-	slices.SortFunc(reach.Journals, func(a, b Journal) int { return cmp.Or(cmp.Compare(a.Device, b.Device), a.key.Compare(b.key)) })
+	lists.Sort(reach.Journals, func(a, b Journal) int { return cmp.Or(cmp.Compare(a.Device, b.Device), a.key.Compare(b.key)) })
 	return reach
 }
 
@@ -224,7 +224,7 @@ func (r *Reach) listVisits(line func(format string, args ...any)) {
 			rows = append(rows, row{j.Device, v})
 		}
 	}
-	if slices.SortStableFunc(rows, func(a, b row) int { return b.Last.Compare(a.Last) }); len(rows) > 0 {
+	if lists.SortStable(rows, func(a, b row) int { return b.Last.Compare(a.Last) }); len(rows) > 0 {
 		line("The newest line comes first. The owner's use is here as well as a thief's, and a flow that crossed two devices is in both journals.\n")
 		line("FIRST\tLAST\tSEEN BY\tFROM\tTO\tSERVICE\tOUTCOME\tITS PACKETS\tBYTES IT SENT\tBYTES IT GOT")
 	}

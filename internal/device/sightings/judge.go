@@ -82,7 +82,7 @@ func (d Duties) Judge(books map[wire.Key][]Row, date time.Time) map[wire.Key]Ver
 
 func (d Duties) judge(m *roster.Member, witnesses []witness, date time.Time) Verdict {
 	v := Verdict{Unseen: math.MaxInt64}
-	slices.SortFunc(witnesses, func(a, b witness) int { return cmp.Compare(a.Seen, b.Seen) })
+	lists.Sort(witnesses, func(a, b witness) int { return cmp.Compare(a.Seen, b.Seen) })
 	for _, w := range witnesses {
 		if w.Seen > 0 {
 			v.Seen, v.Release = time.Unix(min(w.Seen, date.Unix()), 0).UTC(), cmp.Or(w.Release, v.Release)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/ippacket"
 	"qmesh/internal/device/tunnel/repair"
@@ -99,7 +100,7 @@ func (t *Tunnel) Losses() (losses []Loss) {
 		}
 		return true
 	})
-	slices.SortFunc(losses, func(a, b Loss) int { return cmp.Compare(b.Share, a.Share) })
+	lists.Sort(losses, func(a, b Loss) int { return cmp.Compare(b.Share, a.Share) })
 	return losses
 }
 

@@ -2,8 +2,8 @@ package directory
 
 import (
 	"net/netip"
-	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -61,6 +61,6 @@ func (d *Directory) Unsaved() []byte {
 			s.Records = append(s.Records, *e.record)
 		}
 	}
-	slices.SortFunc(s.Records, func(a, b record) int { return a.Key.Compare(b.Key) })
+	lists.Sort(s.Records, func(a, b record) int { return a.Key.Compare(b.Key) })
 	return wire.Encode(s)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/rendezvous"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
@@ -28,7 +29,7 @@ func (r Ranking) For(device wire.Key, hubs []wire.Key) []wire.Key {
 // Widest orders some hubs alike for all devices. Equals keep their order.
 func (r Ranking) Widest(hubs []wire.Key) []wire.Key {
 	listed, rest := r.split(hubs)
-	slices.SortStableFunc(listed, func(a, b roster.Hub) int { return cmp.Compare(b.Weight, a.Weight) })
+	lists.SortStable(listed, func(a, b roster.Hub) int { return cmp.Compare(b.Weight, a.Weight) })
 	slices.SortStableFunc(rest, func(a, b wire.Key) int { return cmp.Compare(r.uplink(b), r.uplink(a)) })
 	return append(roster.HubKeys(listed), rest...)
 }

@@ -95,7 +95,7 @@ func selectVisits(v *view.View, journal visits.Journal, q VisitQuery) (Visits, e
 			found.Visits = append(found.Visits, visit)
 		}
 	}
-	slices.SortFunc(found.Visits, func(a, b Visit) int {
+	lists.Sort(found.Visits, func(a, b Visit) int {
 		if order := a.First.Compare(b.First); order != 0 {
 			return order
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/people/inventory"
@@ -192,7 +193,7 @@ func parseSubnet(text string) (netip.Prefix, error) {
 }
 
 func (a *app) refuseRows(problems []inventory.Problem, rows int, csv string) error {
-	slices.SortFunc(problems, func(x, y inventory.Problem) int { return x.Line - y.Line })
+	lists.Sort(problems, func(x, y inventory.Problem) int { return x.Line - y.Line })
 	switch {
 	case len(problems) == 0 && rows == 0:
 		return withNext(fmt.Errorf("%s lists no device", csv), "add a row for each")

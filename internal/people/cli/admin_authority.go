@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -121,7 +122,7 @@ func (a *app) listCommand(noun string, list func(*roster.Roster) (rows []keyRow,
 		Use: "list", Short: "List the " + noun + "s", Example: "  qmesh " + noun + " list", Args: operands(),
 		RunE: a.onLedger(func(l *chain.Ledger, _ []string) error {
 			rows, footer := list(l.Roster())
-			slices.SortFunc(rows, func(x, y keyRow) int { return strings.Compare(x.Name, y.Name) })
+			lists.Sort(rows, func(x, y keyRow) int { return strings.Compare(x.Name, y.Name) })
 			return report(a, rows, func() {
 				t := newTable(a.Stdout, "NAME", "KEY")
 				for _, row := range rows {

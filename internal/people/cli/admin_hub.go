@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -168,7 +167,7 @@ func hubRows(l *chain.Ledger) []hubRow {
 		}
 		rows = append(rows, row)
 	}
-	slices.SortFunc(rows, func(x, y hubRow) int { return strings.Compare(x.Name, y.Name) })
+	lists.Sort(rows, func(x, y hubRow) int { return strings.Compare(x.Name, y.Name) })
 	return rows
 }
 

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"slices"
 	"strings"
 
 	"qmesh/internal/base/lists"
@@ -35,7 +34,7 @@ func find(l *chain.Ledger, query string) (best found) {
 			members = append(members, d)
 		}
 	}
-	slices.SortFunc(members, func(a, b search.Device) int { return strings.Compare(a.Name, b.Name) })
+	lists.Sort(members, func(a, b search.Device) int { return strings.Compare(a.Name, b.Name) })
 	matches := search.Find(members, query)
 	best.Total = len(matches)
 	for _, i := range matches[:min(len(matches), maxFound)] {

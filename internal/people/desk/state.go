@@ -246,7 +246,7 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 	for i := range cards {
 		cards[i].Past = place(cards[i]) == past
 	}
-	slices.SortStableFunc(cards, func(a, b wallet.Card) int { return place(a) - place(b) })
+	lists.SortStable(cards, func(a, b wallet.Card) int { return place(a) - place(b) })
 	return cards
 }
 

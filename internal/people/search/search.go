@@ -87,7 +87,7 @@ func (c catalogue) find(terms []term, loosest closeness) (found []int) {
 			found = append(found, i)
 		}
 	}
-	slices.SortStableFunc(found, func(a, b int) int { return int(scores[b] - scores[a]) })
+	lists.SortStable(found, func(a, b int) int { return int(scores[b] - scores[a]) })
 	return found
 }
 

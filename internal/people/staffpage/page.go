@@ -136,7 +136,7 @@ func (p page) find(ctx context.Context, text string) (f found, _ error) {
 	if err != nil {
 		return f, err
 	}
-	slices.SortFunc(all, func(a, b api.Reportable) int { return cmp.Compare(a.Name, b.Name) })
+	lists.Sort(all, func(a, b api.Reportable) int { return cmp.Compare(a.Name, b.Name) })
 	f.Devices = append([]api.Reportable{}, lists.Filter(all, func(d api.Reportable) bool { return d.Named })...)
 	for _, i := range search.Find(lists.Map(all, func(d api.Reportable) search.Device { return search.Device{Name: d.Name, Owner: d.Owner, Key: d.Key} }), text) {
 		if !all[i].Named {

@@ -116,7 +116,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 	}
 	records = append(records, s.testimony(l)...)
 	// A parent must come before its child.
-	slices.SortStableFunc(records, func(a, b chain.Record) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
+	lists.SortStable(records, func(a, b chain.Record) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
 	for _, r := range records {
 		offer(r)
 	}

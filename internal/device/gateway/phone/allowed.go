@@ -43,7 +43,7 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	if !o.OwnSubnets {
 		t.ranges, t.subnets = allRanges(r), append(t.subnets, allSubnets(r)...)
 	}
-	slices.SortFunc(t.subnets, func(a, b netip.Prefix) int {
+	lists.Sort(t.subnets, func(a, b netip.Prefix) int {
 		return cmp.Or(need[b]-need[a], rarity(a)-rarity(b), netipx.ComparePrefix(a, b))
 	})
 	t.subnets = slices.Compact(t.subnets)
@@ -136,7 +136,7 @@ func cover(subnets []netip.Prefix) (covers []netip.Prefix) {
 
 // list names some of the subnets one by one, and covers the rest.
 func (t tunnelled) list(exact int) (list []netip.Prefix) {
-	named := slices.SortedFunc(slices.Values(t.subnets[:exact]), netipx.ComparePrefix)
+	named := lists.Sorted(slices.Values(t.subnets[:exact]), netipx.ComparePrefix)
 	if exact < len(t.subnets) {
 		named = append(lists.Without(cover(t.subnets), named), named...)
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/base/lists"
 )
 
 // The daemon's table keeps the source and destination of what it has lately dropped, in a set for each reason.
@@ -70,7 +72,7 @@ func (f *Filter) Dropped() (warnings []string) {
 			some, _ := new(nftables.Conn).GetSetElements(&nftables.Set{Table: t, Name: reason.set}) // there is none before the device is admitted
 			pairs = append(pairs, some...)
 		}
-		slices.SortFunc(pairs, func(a, b nftables.SetElement) int { return int((b.Expires - a.Expires).Milliseconds()) })
+		lists.Sort(pairs, func(a, b nftables.SetElement) int { return int((b.Expires - a.Expires).Milliseconds()) })
 		var flows []string
 		for _, pair := range pairs[:min(len(pairs), maxDropsShown)] {
 			source, _ := netip.AddrFromSlice(pair.Key[:len(pair.Key)/2])

@@ -8,6 +8,7 @@ import (
 
 	"go4.org/netipx"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 )
@@ -21,7 +22,7 @@ func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *net
 			servers = append(servers, local.Addr())
 		}
 	}
-	slices.SortFunc(servers, netip.Addr.Compare)
+	lists.Sort(servers, netip.Addr.Compare)
 	for _, server := range slices.Compact(servers) {
 		switch {
 		case !fenced.Contains(server) || n.owns(server):
@@ -79,7 +80,7 @@ const maxReverse = 224
 // There may be room for only some, so those with an address that has been given out come before all the rest.
 func reverseZones(ranges []netip.Prefix, given *netipx.IPSet) (zones []string) {
 	var unused []string
-	for _, r := range slices.SortedStableFunc(slices.Values(ranges), func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }) {
+	for _, r := range lists.SortedStable(slices.Values(ranges), func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }) {
 		octets := (r.Bits() + 7) / 8
 		for a := r.Addr(); a.Is4() && r.Contains(a); a = netipx.PrefixLastIP(netip.PrefixFrom(a, 8*octets)).Next() {
 			zone := "in-addr.arpa"

@@ -9,6 +9,7 @@ import (
 
 	"go4.org/netipx"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/host/hostconf"
@@ -165,7 +166,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 			p.Borrowed = append(p.Borrowed, local.Own)
 		}
 	}
-	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
+	lists.SortStable(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.Onward = n.onward(p.Proved)
 	p.answerByGateways(n, s.Proofs, f.given())
 	p.findEntrances(f, n, s)

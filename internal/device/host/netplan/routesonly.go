@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go4.org/netipx"
+
+	"qmesh/internal/base/lists"
 )
 
 // WholeHostRoutes is the plan for a system that cannot tell one port from another.
@@ -30,6 +32,6 @@ func (p Plan) WholeHostRoutes() []netip.Prefix {
 	routes = slices.DeleteFunc(routes, func(route netip.Prefix) bool { // no route overrides the machine's own address
 		return slices.ContainsFunc(p.Neighbours, func(lan Neighbour) bool { return route == Single(lan.Own) })
 	})
-	slices.SortFunc(routes, narrowestFirst)
+	lists.Sort(routes, narrowestFirst)
 	return slices.Compact(routes)
 }

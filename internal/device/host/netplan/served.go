@@ -9,6 +9,7 @@ import (
 
 	"go4.org/netipx"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/device/host/hostconf"
 )
 
@@ -49,14 +50,14 @@ func (p *Plan) serve(n Neighbourhood, named []hostconf.Subnet) {
 		}
 	}
 	widestFirst := func(a, b hostconf.Subnet) int { return narrowestFirst(b.Hosts, a.Hosts) }
-	for _, entry := range slices.SortedFunc(slices.Values(named), widestFirst) {
+	for _, entry := range lists.Sorted(slices.Values(named), widestFirst) {
 		for _, subnet := range p.Served {
 			if hosts := Common(entry.Hosts, subnet); entry.Hosts.Overlaps(subnet) {
 				reaches[hosts] = n.reachBy(entry.Link, hosts)
 			}
 		}
 	}
-	known := slices.SortedFunc(maps.Keys(reaches), narrowestFirst)
+	known := lists.Sorted(maps.Keys(reaches), narrowestFirst)
 	for _, hosts := range known {
 		r := reaches[hosts]
 		if p.Reaches = append(p.Reaches, r); r.Links == nil {

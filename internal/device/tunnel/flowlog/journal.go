@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/visits"
@@ -176,7 +177,7 @@ func (j *Journal) About(peer wire.Key) visits.Statement {
 	defer j.mu.Unlock()
 	j.collect()
 	lines := j.all[peer].Lines()
-	slices.SortFunc(lines, visits.Line.Compare)
+	lists.Sort(lines, visits.Line.Compare)
 	return visits.Statement{Time: j.now(), Lines: lines, Gaps: slices.Clone(j.gaps)}
 }
 

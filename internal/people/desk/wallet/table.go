@@ -90,7 +90,7 @@ func LayRemovals(l *chain.Ledger, admin Admin, reports []Report, spared ...wire.
 		}
 		return -newest[c.Device.Key]
 	}
-	slices.SortStableFunc(t.Cards, func(a, b Card) int { return place(a) - place(b) })
+	lists.SortStable(t.Cards, func(a, b Card) int { return place(a) - place(b) })
 	t.sortNotes(sit)
 	t.Undelivered = s.Undelivered()
 	return t, nil
