@@ -97,6 +97,9 @@ func absolute(file string) string {
 	return file
 }
 
+// alertsFormat is the first format in which every hub knows alerts.
+const alertsFormat = 6
+
 func (y *staffSync) run(ctx context.Context) error {
 	failure := y.open(ctx)
 	if y.ledger == nil {
@@ -117,6 +120,8 @@ func (y *staffSync) run(ctx context.Context) error {
 		return failure
 	case !y.connected():
 		return api.ErrNotRunning
+	case y.ledger.Roster().Format() < alertsFormat:
+		return fmt.Errorf("%w: a sync needs format %d, since hubs of earlier releases pass none of its alerts on", roster.ErrOldFormat, alertsFormat)
 	}
 	ran := false
 	err = store.Exclusively(y.memoryFile+".lock", 0, func() error {
@@ -304,24 +309,31 @@ func (y *staffSync) tellAdmins(ctx context.Context, failure error) error {
 	if failure != nil {
 		lines = append([]string{failureLine(failure)}, lines...)
 	}
-	whole, err := y.alert(ctx, strings.Join(lines, "; "))
+	room, err := y.alert(ctx, strings.Join(lines, "; "))
 	if err != nil {
 		return together(failure, fmt.Errorf("the admins were NOT alerted: %w", err))
 	} else if len(lines) > 0 {
 		y.notef("An alert is on its way to the admins.")
 	}
-	if len(y.memory.Untold) == 0 || failure != nil && !whole {
+	// The first line counts as told even if it was cut, or it would never make way.
+	for len(lines) > 1 && len(strings.Join(lines, "; ")) > room {
+		lines = lines[:len(lines)-1]
+	}
+	if failure != nil {
+		lines = lines[1:]
+	}
+	if len(lines) == 0 {
 		return failure
 	}
-	y.memory.Untold = nil
+	y.memory.Untold = y.memory.Untold[len(lines):]
 	return together(failure, y.remember(y.memory))
 }
 
-// alert repeats a text that stands already, for any device that has missed it. It reports whether all of the text fitted.
-func (y *staffSync) alert(ctx context.Context, text string) (whole bool, _ error) {
+// alert repeats a text that stands already, for any device that has missed it. It returns how many bytes of a text fit.
+func (y *staffSync) alert(ctx context.Context, text string) (room int, _ error) {
 	status, err := y.svc.Status(ctx)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	var last api.Alert
 	for _, a := range status.Alerts {
@@ -329,18 +341,19 @@ func (y *staffSync) alert(ctx context.Context, text string) (whole bool, _ error
 			last = a
 		}
 	}
+	from := fmt.Sprintf("directory sync at %s: ", status.Name)
 	if text != "" {
-		text = fmt.Sprintf("directory sync at %s: %s", status.Name, text)
+		text = from + text
 	} else if last.Text == "" {
-		return true, nil
+		return 0, nil
 	}
 	if err := y.key.Unlock(); err != nil {
-		return false, err
+		return 0, err
 	}
 	short := strings.ToValidUTF8(text[:min(len(text), roster.MaxReason)], "")
 	a, err := delegation.SignAlert(y.ledger.Scope(), y.key, max(time.Now().UnixMilli(), last.Serial+1), short)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	return len(text) <= roster.MaxReason, y.svc.Alert(ctx, a)
+	return roster.MaxReason - len(from), y.svc.Alert(ctx, a)
 }

@@ -114,7 +114,7 @@ func (p page) connection(ctx context.Context, _ struct{}) (standing, error) {
 	case c.Refusal != "":
 		s.verdict = say("bad", "Not connected", sentence(c.Refusal))
 	case c.Touch == api.TouchNone:
-		s.verdict = say("bad", "Not connected", "This computer is in touch with no other. Check its network cable or Wi-Fi.")
+		s.verdict = say("bad", "Not connected", "This computer is in touch with no other. Check its network cable or Wi-Fi. If those work, phone an admin, since it may have been removed.")
 	case c.Touch == api.TouchSite:
 		s.verdict = say("warn", "Connected to this site only", "The site's internet seems to be down. Computers here still reach each other, but a report waits until it is back.")
 	default:

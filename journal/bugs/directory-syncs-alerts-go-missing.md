@@ -1,0 +1,9 @@
+# A directory sync's alerts went missing
+
+- **Found by** an independent tester (a model), with real daemons of this release and the one before.
+- **How it showed.** Behind a hub of the earlier release, a refused run said that an alert was on its way, and no other device got it. And when a run had three kinds of notice, the last was cut off at 500 bytes and never sent.
+- **Cause.** An ordinary delegation let the sync run in any format, and an earlier hub drops alerts. All notices counted as told once any alert had gone.
+- **Fix.** A run needs format 6, though a dry run does not. A notice that does not fit waits for the next run.
+- **Cost.** A mesh must finish its upgrade before it follows a directory.
+- **Still open.** A notice stands for one run. Letting it stand for days would warn on every member for each new starter whom a weekly export lacks. A sync that has stopped is silent, since only a heartbeat could show it.
+- **Test.** `mixed-alerts.txtar` and `directory_notices.txtar`. `TestRandomAlertsReachEveryDevice` breaks links and restarts devices, and found nothing.
