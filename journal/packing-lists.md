@@ -55,7 +55,10 @@ The last row cut a hub's copies from 1,415 to 906, but its times are within the 
 An order of two datagrams would overflow a thin hub's router, so each of its turns goes in two waves. That was not timed by itself.
 
 With all of that, at 9e7cdad8, the 10,000 devices of `health-system-leavers` barred the 300 in **0.76 s** and the theft in **0.86 s**, in one run. The entry took 6.2 s, where it had taken 12.8.
-A swarm of `retired-tablets`, with each removal's signatures given at once, took 0.36 and 0.25 s. I did not run its real daemons.
+A swarm of `retired-tablets`, with each removal's signatures given at once, took 0.36 and 0.25 s. Its real daemons, on a quiet machine and in turn, took 1,113, 637 and 600 ms at 518ad1ca, and 645, 401 and 419 ms at 177244d1.
+
+An independent tester (a model) found that a liar can still delay a list of 129 to 500 keys. A removal of 302 named a member that was added 2 s before, and a lone laptop's one link was to a hub that withheld that entry.
+The laptop could not read the packed list, and waited 6.5 s for another link. That is what such a list took before, but I had written that it could no longer happen.
 
 ## What is left
 
