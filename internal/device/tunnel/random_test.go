@@ -39,13 +39,13 @@ func newOrdeal(t *testing.T, seed uint64) *ordeal {
 		}
 		return o.loses(from, to, body) || line.Int32N(1000) < o.perThousand.Load()
 	})
-	o.b.Host.Written = func() {
+	o.b.Host.SetWritten(func() {
 		if len(o.b.Host.Writing()) > segmentSize {
 			if record(); o.receiverShut.Load() {
 				t.Error("a segment came in through a closed gate")
 			}
 		}
-	}
+	})
 	return o
 }
 
@@ -83,9 +83,9 @@ func (o *ordeal) step() {
 	case 6:
 		written := o.b.Host.Written
 		o.b.Close()
-		b := o.w.Up("b")
 		synctest.Wait()
-		o.b, b.Host.Written = b, written
+		o.b = o.w.Up("b")
+		o.b.Host.SetWritten(written)
 	default:
 		o.pause()
 	}

@@ -51,5 +51,12 @@ func (n *Node) forceRepair(peer *Node) {
 	n.TakeEnvelope(key, envelope.EchoRequest{Echo: envelope.Echo{Sent: now}, RepairTrip: uint16(trip.Milliseconds()), Keeps: true}.Encode())
 }
 
+// SetWritten sets Written while packets may be arriving.
+func (r *Recorder) SetWritten(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Written = f
+}
+
 // Writing is Last, for use inside Written.
 func (r *Recorder) Writing() header.IPv4 { return r.last }
