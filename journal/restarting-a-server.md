@@ -41,9 +41,12 @@ Each row is three runs, in turn with the row above or with a repeat of it. The h
 | the first four rules | 2.7, 2.8, 7.4 | 6.6, 6.8, 10.1 | 3,700 to 9,500 |
 | and clients leave their search to a server that asks | 2.8, 2.9, 3.2 | 6.4, 6.9, 7.3 | 4,000 to 5,600 |
 | and the benchmark collects its own garbage first | 2.4, 2.6, 3.2 | 5.4, 6.3, 6.4 | 2,200 to 5,400 |
-| and batches | **1.8, 1.8, 2.7** | **3.0, 3.5, 5.3** | 0, 7, 4,186 |
+| and batches | 1.8, 1.8, 2.7 | 3.0, 3.5, 5.3 | 0, 7, 4,186 |
+| and a backlog for departures, at 177244d1, in turn with the first row's build (7.7 to 10.3 s) | **1.4, 1.5, 2.0** | **3.0, 3.7, 4.0** | 0, 2, 16 |
 
 I did not time the first four rules apart at this size. With 2,500 clients on two shared cores, they took the median from 1.9 s to 1.4, and the repeated keepalive took the worst from 7.0 s to 3.1.
+
+The median is now near the limit. **The worst still misses 3 s,** for at most 16 clients, whom I did not trace.
 
 ## Wrong guesses
 
@@ -61,6 +64,8 @@ A client of a crowd now draws a turn, up to 0.1 s for each client away, and surv
 The price is that a crowded server's client takes up to two minutes longer to leave a path that works badly.
 
 A crowd is also counted as it gathers, and no longer each 5 s. With both changes, the median first packet of 600 new flows took 2.8 to 5.7 s, against 4.7 to 8.0. Those runs had a load of 60 to 170 on 32 cores, so that is no proof.
+
+On the quiet machine the scenario's longest silence fell from 4.6, 5.6 and 7.0 s to 3.01, 3.01 and 3.55, so **it still fails its 3 s.** In a profile of the restart, handshakes took 35% of the time, reading probes and other messages 29%, data 16% and the collector 17%.
 
 ## A gateway that was down for long
 
