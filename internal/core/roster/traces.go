@@ -88,9 +88,9 @@ func (d *draft) trace(dropped []*Change) {
 	if len(dropped) == 0 || !d.mergesExactly() {
 		return
 	}
-	all, shared := d.settings.Traces, d.parent.settings.Traces
-	if len(all) > 0 && len(shared) > 0 && &all[len(all)-1] == &shared[len(shared)-1] { // a draft copies them only once
-		all = slices.Clip(all)
+	all := d.settings.Traces
+	if !d.ownsTraces {
+		all, d.ownsTraces = slices.Clip(all), true
 	}
 	for _, p := range dropped {
 		all = append(all, traceOf(p))
