@@ -51,3 +51,10 @@ On the loaded machine, whole commands took 11 s for yesterday, and 0.9 s to list
 - The replay is serial, and takes 5 to 7 s of that. Its profile is flat: 136,000 additions, 35,000 removals and the trie's hashing. Only stored rosters, such as one for each thousand entries on a voucher, would cut it much.
 - A file adds 22 core-seconds of signatures, which other processors check during the replay.
 - For the present, copying the view takes 0.3 s, and judging, sorting and printing the rest. Passing over plain ASCII in `Escape` took a sixth off its processor time (0.99 to 0.81 s, three runs each in turn).
+
+## What an independent reading found
+
+- A voucher that was cut off answered for the time after its last entry with no note, since only a file was thought to end. A quiet log looks the same from there, so the note now stands for both.
+- `laptop.hq` at a time when the laptop was in another network gave "0 allowed", and said that it was not in the mesh. For the past, a full name now counts by its first part.
+- The batch's shortcut for traces told a shared list by its last item's address. An empty list has none, so after one change with over 65,536 topics two rival rosters wrote to the same place. The draft now records that it has copied them.
+- `log --follow` went on by position in another mesh's log, and the advice to repeat a command under `--wait` gave `failed` once its change was accepted.

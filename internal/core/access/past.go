@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 	if err != nil {
 		return a, err
 	}
-	find, err := newFinder(newest.Roster, q.Target)
+	find, err := newFinder(newest.Roster, withoutNetwork(newest.Roster, q.Target))
 	if err != nil {
 		return a, err
 	}
@@ -57,6 +58,16 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 	return a, nil
 }
 
+// withoutNetwork shortens a device's full name. Its first part is unique, and the device may have been in another network then.
+func withoutNetwork(newest *roster.Roster, text string) string {
+	name, rest, _ := strings.Cut(strings.TrimSuffix(strings.ToLower(text), "."), ".")
+	_, isNetwork := newest.Network(strings.TrimSuffix(rest, "."+newest.Suffix()))
+	if _, notHost := netip.ParseAddr(strings.ReplaceAll(name, "-", ".")); isNetwork && notHost != nil {
+		return name
+	}
+	return text
+}
+
 // longestLease returns that of the leases which may have been running at some time, given the last position that may have been reached.
 func longestLease(h *chain.History, d *dates, at moment, last int) (longest moment) {
 	length := func(m *chain.Mandate) moment { return moment(m.Authority.Lease.Milliseconds()) }
@@ -72,13 +83,13 @@ func longestLease(h *chain.History, d *dates, at moment, last int) (longest mome
 
 func (s *sweep) addDoubts(a *Answer, e Evidence, last int) {
 	if !s.sawTarget {
-		a.doubt("absent", "The target was not in the mesh then.")
+		a.doubt("absent", "Nothing in the mesh had the target's name, address or key then.")
 	}
 	if s.sawRouted {
 		a.doubtLAN()
 	}
-	if head := len(s.entries) - 1; last == head && (e.Notes == nil || s.period.until > momentOf(e.Now, never)+1) {
-		a.doubt("history-ends", "The history ends with entry %d, which took effect %s. It shows no later change or order.", head, s.entries[head])
+	if head := len(s.entries) - 1; last == head { // a voucher that is cut off sees a quiet log too
+		a.doubt("history-ends", "This history ends with entry %d, which took effect %s. It lacks any later change or order that had not reached its voucher.", head, s.entries[head])
 	}
 	if disputed := lists.Filter(s.disputed, func(p int) bool { return s.first <= p && p <= last+1 }); len(disputed) > 0 {
 		a.doubt("clocks", "Clocks disagree about entry %s, so more is uncertain than need be.", lists.Few(lists.Map(disputed, func(p int) string { return fmt.Sprint(p) }), 5))

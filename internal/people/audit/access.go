@@ -32,7 +32,7 @@ func ParsePeriod(text string, now time.Time) (Period, error) {
 	p, err := parseMoment(first, now)
 	if both && err == nil {
 		var end Period
-		if end, err = parseMoment(last, now); err == nil && end.Until.Before(p.From) {
+		if end, err = parseMoment(last, now); err == nil && end.From.Before(p.From) && !end.Until.After(p.From) {
 			err = errors.New("the period ends before it begins")
 		}
 		p.Until = end.Until

@@ -47,3 +47,13 @@ func TestADayIsAllOfItInTheUsersZone(t *testing.T) {
 		t.Error(p, err)
 	}
 }
+
+func TestAPeriodThatEndsTheDayBeforeItBeginsIsRefused(t *testing.T) {
+	for text, sound := range map[string]bool{
+		"2027-03-04..2027-03-03": false, "2027-03-04..2027-03-04": true, "2027-03-04 14:30..2027-03-04": true, "2027-03-04 14:30..2027-03-04 14:30": true,
+	} {
+		if p, err := ParsePeriod(text, time.Now()); sound != (err == nil) {
+			t.Errorf("%s gives %v and %v", text, p, err)
+		}
+	}
+}

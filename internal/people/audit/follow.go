@@ -56,8 +56,9 @@ func Follow(ctx context.Context, s Source, q api.LogQuery, each func(api.Entry) 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	next, wasAway := News(ctx, s), false
+	var last *api.Entry
 	for q.Limit = followPage; ctx.Err() == nil; {
-		entries, err := s.Log(ctx, q)
+		entries, err := continuation(ctx, s, q, last)
 		isAway := DaemonAway(err)
 		if err != nil && !isAway {
 			return err
@@ -71,13 +72,29 @@ func Follow(ctx context.Context, s Source, q api.LogQuery, each func(api.Entry) 
 			if err := each(e); err != nil {
 				return err
 			}
-			q.From++
+			q.From, last = q.From+1, &e
 		}
 		if wasAway = isAway; len(entries) < followPage {
 			_ = next() // the loop sees its end
 		}
 	}
 	return ctx.Err()
+}
+
+// continuation returns the entries that a query finds, unless the daemon now has another entry in the place of the last one seen.
+func continuation(ctx context.Context, s Source, q api.LogQuery, last *api.Entry) ([]api.Entry, error) {
+	entries, err := s.Log(ctx, q)
+	if err != nil || len(entries) == 0 || last == nil {
+		return entries, err
+	}
+	held, err := s.Log(ctx, api.LogQuery{From: last.Position, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	if len(held) > 0 && held[0].Position == last.Position && held[0].Hash != last.Hash {
+		return nil, fmt.Errorf("%w: this device now holds another log, which differs at entry %d", wire.ErrForeign, last.Position)
+	}
+	return entries, nil
 }
 
 // DaemonAway reports whether a call failed only because the daemon is stopped or paused.

@@ -3,10 +3,12 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
 )
@@ -51,5 +53,35 @@ func TestAFollowerGetsEachEntryOnceOrFails(t *testing.T) {
 	}
 	if seen, err := follow(9); !errors.Is(err, ErrGap) || seen != nil {
 		t.Error(seen, err)
+	}
+}
+
+// A replacedLog is a daemon that comes back in another mesh, once its first three entries have been read.
+type replacedLog struct {
+	growingLog
+	replaced bool
+}
+
+func (l *replacedLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry, _ error) {
+	end, mesh := uint64(3), byte(1)
+	if l.replaced {
+		end, mesh = 9, 2
+	}
+	for p := q.From; p < end && len(entries) < q.Limit; p++ {
+		entries = append(entries, api.Entry{Position: p, Hash: wire.Hash{mesh, byte(p)}})
+	}
+	l.replaced = true
+	return entries, nil
+}
+
+func TestAFollowerNeverGoesOnInAnotherLog(t *testing.T) {
+	err := Follow(t.Context(), &replacedLog{}, api.LogQuery{}, func(e api.Entry) error {
+		if e.Hash[0] != 1 {
+			return fmt.Errorf("entry %d is of the second log", e.Position)
+		}
+		return nil
+	}, func(error) {})
+	if !errors.Is(err, wire.ErrForeign) {
+		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -87,12 +88,24 @@ func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error 
 	case f.report.State == outcome.Failed:
 		return withNext(errors.New(f.report.Error), "see 'qmesh log' and 'qmesh pending'")
 	case f.report.State == outcome.Pending:
-		return pendingError{withNext(errors.New("it still waits"), "see 'qmesh pending', or run this again to go on waiting")}
+		return pendingError{withNext(errors.New("it still waits"), "%s", f.goingOn(s))}
 	}
 	for _, c := range f.report.Changes {
 		s.notef("%s: %s", c.ID, c.Stage)
 	}
 	return nil
+}
+
+// goingOn says how to wait longer. An admin's first command would fail, with nothing to do, once its change is accepted.
+func (f *followUp) goingOn(s *sitting) string {
+	switch {
+	case s.delegated():
+		return "run this again to go on waiting"
+	case slices.ContainsFunc(s.subjects, func(o outcome.Subject) bool { return o.Rejected }):
+		return "see 'qmesh pending'"
+	}
+	ids := lists.Map(f.report.Changes, func(c outcome.Change) string { return c.ID })
+	return fmt.Sprintf("to go on waiting, run 'qmesh approve %s --wait %s'", strings.Join(ids, " "), f.patience)
 }
 
 // await waits out a restart of the daemon too.

@@ -1,0 +1,51 @@
+package access_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/access"
+	"qmesh/internal/core/roster"
+)
+
+func (w *world) ask(target string, at time.Time) access.Answer {
+	w.t.Helper()
+	a, err := access.During(w.evidence(true), access.Question{Target: target}, at, at)
+	w.need(err)
+	return a
+}
+
+func doubts(a access.Answer, cause string) bool {
+	return slices.ContainsFunc(a.Doubts, func(d access.Doubt) bool { return d.Cause == cause })
+}
+
+func (w *world) moveLaptop() {
+	w.log(w.proposed(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key("laptop"), Leave: []string{"clinic-b"}, Join: []string{"hq"}}}}))
+}
+
+func TestAFullNameFindsADeviceInTheNetworkThatItHadThen(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	before := w.now.Add(time.Minute)
+	w.now = w.now.Add(time.Hour)
+	w.moveLaptop()
+	after := w.now.Add(2 * lease)
+	w.now = after.Add(time.Hour)
+	for target, at := range map[string]time.Time{"laptop.hq": before, "laptop.clinic-b": after} {
+		if got, want := w.ask(target, at), w.ask("laptop", at); len(got.Devices) != len(want.Devices) || len(want.Devices) == 0 || doubts(got, "absent") {
+			t.Errorf("%s has %d callers and the doubts %v, and laptop has %d", target, len(got.Devices), got.Doubts, len(want.Devices))
+		}
+	}
+}
+
+// A voucher that is cut off cannot tell that from a quiet log.
+func TestAVoucherSaysThatItKnowsNothingAfterItsLastEntry(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	before := w.now.Add(time.Minute)
+	w.now = w.now.Add(time.Hour)
+	w.moveLaptop()
+	w.now = w.now.Add(time.Hour)
+	if !doubts(w.ask("records", w.now.Add(-time.Minute)), "history-ends") || doubts(w.ask("records", before), "history-ends") {
+		t.Error("the end of the history must be named for a time after its last entry, and for no other")
+	}
+}
