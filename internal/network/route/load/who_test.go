@@ -25,23 +25,25 @@ func TestARestartedServerAsksEachClientAtItsFirstPacket(t *testing.T) {
 	}
 }
 
-// Each client sends twice a second until it has proved its address, which takes two probes. The server reads them from one queue.
+// Each client sends ten times a second until it has proved its address, which takes two probes. The server reads them from one queue.
 func TestAServerThatIsBehindAsksEachClientOnceASecondAtMost(t *testing.T) {
-	const clients = 10_000
+	const clients, packets = 10_000, 100_000
 	for _, perSecond := range []int{1000, 2000, 5000} {
 		type probe struct {
 			client int
 			made   time.Duration
 		}
 		var queue []probe
-		w, proved, questions, unprovedFor := newWho(), map[int]bool{}, 0, time.Duration(0)
+		w, proved, askedAt := newWho(), map[int]bool{}, make([]time.Duration, clients)
 		for i := 0; len(proved) < clients; i++ {
-			const step = time.Second / (2 * clients)
-			w.ev.Now, unprovedFor = w.ev.Now+step, unprovedFor+step*time.Duration(clients-len(proved))
-			if !proved[i%clients] && w.MayAsk(client(i%clients), 0, true) {
-				queue, questions = append(queue, probe{client: i % clients}), questions+1
+			w.ev.Now += time.Second / packets
+			if c := i % clients; !proved[c] && w.MayAsk(client(c), 0, true) {
+				if gap := w.ev.Now - askedAt[c]; gap < time.Second {
+					t.Fatalf("reading %d a second, it asked client %d again after %v", perSecond, c, gap)
+				}
+				queue, askedAt[c] = append(queue, probe{client: c}), w.ev.Now
 			}
-			if i%(2*clients/perSecond) != 0 || len(queue) == 0 {
+			if i%(packets/perSecond) != 0 || len(queue) == 0 {
 				continue
 			}
 			switch next := queue[0]; {
@@ -54,9 +56,6 @@ func TestAServerThatIsBehindAsksEachClientOnceASecondAtMost(t *testing.T) {
 				proved[next.client] = true
 			}
 			queue = queue[1:]
-		}
-		if most := int(unprovedFor / time.Second); questions > most {
-			t.Errorf("reading %d a second, it asked %d times in %d seconds of its clients'", perSecond, questions, most)
 		}
 	}
 }
