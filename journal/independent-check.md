@@ -138,3 +138,54 @@ Neither raised an alarm in the first 3,900 seeds, nor in 2,232 runs with removal
 ## The whole check of format 4
 
 At bffc4231, on 32 cores, all 16 stories and all 43 scenarios passed at the first try. The standby's story then had two clinics, having lost one after it failed on starved cores. It has three again, and passed once with them.
+
+## Format 6, and where its features meet
+
+A model that had written none of it checked listed hubs, packed lists, light laptops that are alone, repair, passkeys, the directory's sync and codes, each beside faults and the others.
+It added eight stories, which need `-fleet`, and eight scenarios. Each takes minutes, so CI plays none of them. The rules that judge them are the earlier ones.
+The meshes had 11 to 38 daemons, and ran at idle priority on eight cores beside the whole of CI. So the times below show safety, and are no measure of speed.
+
+| promise | story or scenario | result |
+|---|---|---|
+| A large removal cuts off what it names, and nothing else | `TestLargeRemovalsAmongKeysThatLookAlike`. Pairs of keys share 28 bits. The signers know one of a pair, and the readers both or the other. Then come old disks, loss and a dead gateway | held |
+| the same, past liars | `unlike-rosters`: 302 keys, two lying hubs, devices 40 entries behind | held, in 0.5 s |
+| A lying hub cannot delay an order against up to 500 keys | `fresh-lot`: the list names a member that was added 2 s before | **false.** It took 6.5 s at laptops whose one link withheld that entry. They cannot unpack the list, and a repair only names a list of over 128. The manual now says so |
+| Cut off in 30 s, though hubs skip what a peer has just had | `split-hubs`, where no hub reaches another; `late-hubs`, with thin and paused hubs and laptops on TCP alone | held, in 1.2 s |
+| the same, with a stolen hub or constant faults | `stolen-hub`; `lone-churn` at two seeds, with over 100 faults each | held, in 1.6 s |
+| the same, while relayed traffic overfills the hubs | `scenarios/full-relays.yaml` and its variants | **[signatures do not meet](bugs/relayed-traffic-keeps-signatures-apart.md).** A complete order took up to 29.3 s. Relayed flows were silent for up to 30 s, and with `--uplink` a restarted hub had no lease for 10 s |
+| Only vouchers past the lease, with M−1 liars | `lone-leases`, with hubs on old disks | held |
+| Light devices obey suspensions, releases and a freeze | `lone-suspects`, behind two withholding hubs | held |
+| A rule, an expiry, a suspension or a removal stops the next packet | `TestTrainsStopAtTheNextPacket`: trains of eight datagrams, on a LAN and with 5% loss | held. Nothing was heard twice, and the record's counts were right |
+| A change that is saved only on a light laptop lands. Its reports, signatures, webhook and receipts work | `TestLoneLaptopsDoTheAdminsWork`, and the same at hubs of 66a9f5b0 | held. At those hubs no laptop became light |
+| The sync removes only leavers' devices | `TestTheDirectorySparesWhatALightLaptopHasMissed`: a new owner waits or has landed, while the sync's laptop is light, dark or restored, or its hub is paused | held. It spared the device or refused the run |
+| Codes, leavers and agents work in a half-upgraded mesh, and through the switch | `TestCodesAndLeaversInAHalfUpgradedMesh` | held. A laptop of 66a9f5b0 obeyed a removal of 13 that was signed in format 6 |
+| A second key on a code is held back or reported. Codes end with their issuer | the same, and `TestCodesThatAreUsedTooLate`, with hubs on old disks | held |
+| A passkey's answer counts once, and its withdrawal outlasts an old disk | `TestAPasskeyAndTheDirectoryOnLoneLaptops` | held |
+
+The new scenarios ran at 566016bc, and so did 15 of the 16 earlier stories, which all passed at the first try. The one with 58 daemons was left to CI.
+At e88b60fc the eight new stories passed again, and so did eight earlier scenarios that CI does not play: `a-long-split`, `bad-roads`, `closed-doors`, `dark-clinic`, `false-waits`, `receipts`, `suspects` and `tcp-heal`.
+One story had to change first. The sync had come to refuse a log in format 5, so that story now requires the refusal, and has a helpdesk remove the first leaver.
+
+### Whether they can fail
+
+A build whose gate used a view up to 100 ms old failed the story of trains, by 16 datagrams after a rule had gone. Its removals were not caught, probably because a removal also ends the session.
+A build that printed each failure to unpack showed that the first story never made a reader pick the wrong twin. The signers knew both keys, and so sent that one whole. The story now has such a step, and that build printed 30 wrong picks and 69 unknown or ambiguous keys.
+A build that never asks for an unread list again **passed** the first version of that story, since the repair of a short list is not packed. A build that let a laptop with a webhook be light failed the story of lone laptops. The other stories and the scenarios have not been seen to fail on a spoilt build.
+
+Five failures were the checks' own. A client started before its daemon's first start, when no guard stands yet. A machine that waited to be added was taken to hold an entry 0. A light laptop named a removed stranger by its key.
+One story expected light laptops at old hubs, and one scenario ended while frozen. One pass was false, too: the wait for a report on a code matched the words "enrolled by code" in another post. It now waits for the report's own words.
+
+### A test that its author replaced
+
+`TestAClientAmongTenThousandRepeatsItselfOnceASecondAtMost` held each client of a crowded server to one probe a second, however often it was asked. The server now paces its questions instead.
+The replacements were less strict. One bounded only the mean over all clients, whose two packets a second could hardly draw more. The other shows only that a question draws one probe.
+`TestAServerThatIsBehindAsksEachClientOnceASecondAtMost` now bounds each client, at ten packets a second. The product passes, and fails if the server's longest pause is 0.8 s.
+One case is no longer bounded: a server that reads no probes at all, or runs 66a9f5b0, asks ten times a second for 3 s, within its budget of questions.
+
+### Not covered
+
+- Lying vouchers together with passkeys, codes, the sync or 66a9f5b0. Only the lab has liars, and only the stories have those. There a hub can only die, pause or go back to an old disk.
+- A hub that is short of processor time among thousands of callers, and so its limit of 50 dials a second. Only thin uplinks made hubs late.
+- LDAP, a real browser, a restored agent's own files, and a stolen code that reaches only a lying hub.
+- The handshake with the first probes and the relays of leases had no story of their own. Every start and renewal used them.
+- The scripts of earlier releases' bugs.

@@ -25,7 +25,7 @@ func (w *world) run(d *device, args ...string) string {
 
 func (w *world) up(devices ...*device) {
 	for _, d := range devices {
-		d.daemon = d.Start(w.command(d, "up", "--json")...)
+		d.daemon = d.Start(w.command(d, append([]string{"up", "--json"}, d.flags...)...)...)
 		d.logs = append(d.logs, d.daemon)
 		if d.light {
 			continue

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -10,6 +11,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	ns "qmesh/internal/proof/netnstest"
 )
@@ -104,6 +107,9 @@ func (w *world) probe(id int, f flow, h *ns.Host) {
 	c, err := ns.Inside(h, func() (*net.UDPConn, error) { return net.ListenUDP("udp4", nil) })
 	w.must(err)
 	w.closeAtEnd(c)
+	if f.Train > 1 {
+		w.must(segment(c))
+	}
 	to, err := net.ResolveUDPAddr("udp4", f.Address+port)
 	w.must(err)
 	go func() {
@@ -113,18 +119,26 @@ func (w *world) probe(id int, f flow, h *ns.Host) {
 		}
 	}()
 	go func() {
-		for seq := 1; w.pace(f.Tick); seq++ {
-			_ = w.send(addressed{c, to}, id, seq, datagramSize)
+		var train bytes.Buffer
+		for seq := 1; w.pace(f.Tick); train.Reset() {
+			for range max(f.Train, 1) {
+				_ = w.send(&train, id, seq, datagramSize)
+				seq++
+			}
+			_, _ = c.WriteToUDP(train.Bytes(), to)
 		}
 	}()
 }
 
-type addressed struct {
-	*net.UDPConn
-	to *net.UDPAddr
+// segment has the kernel cut each write into datagrams.
+func segment(c *net.UDPConn) error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, datagramSize) })
+	return cmp.Or(failed, err)
 }
-
-func (a addressed) Write(m []byte) (int, error) { return a.WriteToUDP(m, a.to) }
 
 // stream keeps a TCP connection busy, and opens another if it breaks. Each numbers its messages from 1.
 func (w *world) stream(id int, f flow, h *ns.Host) {

@@ -29,9 +29,7 @@ func TestLightDevicesLoseTheirSources(t *testing.T) {
 	large.laptop.light, large.phone.light = true, true
 	w.enrol()
 	w.change(w.hubs[0], "set", "quarantine", "1", "--tag", "phone")
-	for _, m := range w.members(w.hubs[0]) {
-		w.devices[slices.IndexFunc(w.devices, func(d *device) bool { return d.Name == m.Name })].address = m.Address
-	}
+	w.learnAddresses()
 	for i, d := range laptops {
 		w.flow(phones[i%3], d)
 		w.flow(phones[(i+1)%3], d)

@@ -102,6 +102,8 @@ type flow struct {
 	Home string   `json:",omitempty"`
 	// Tick is the time between messages, if it is not the usual one.
 	Tick time.Duration `json:",omitempty"`
+	// Train is how many datagrams it hands to the kernel at once, if more than one.
+	Train int `json:",omitempty"`
 }
 
 type place struct {

@@ -16,6 +16,9 @@ func verdicts(t *testing.T, r *record) {
 		t.Logf("%6.1f to %6.1f s  %s %s", e.Since.Seconds(), e.At.Seconds(), e.Who, e.Kind)
 	}
 	for _, ban := range r.all(removed, suspended, expired) {
+		if _, runs := r.Devices[ban.Who]; !runs {
+			continue
+		}
 		var last time.Duration
 		for id, f := range r.Flows {
 			for _, e := range c.traffic[id] {

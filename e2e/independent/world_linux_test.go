@@ -58,9 +58,10 @@ type device struct {
 	*ns.Host
 	place
 	network, tags, address string
-	endpoints              []string
-	release                string // the program that it runs, if that is an earlier one
-	light                  bool   // no command may run there, since that would make it follow everything
+	endpoints, flags       []string // of join and of up
+	seed                   []byte   // of its key, if the story chooses that
+	release                string   // the program that it runs, if that is an earlier one
+	light                  bool     // no command may run there, since that would make it follow everything
 	deaf                   bool
 	daemon                 *ns.Process
 	logs, watches          []*ns.Process
@@ -164,7 +165,7 @@ func (w *world) enrol() {
 	w.up(first)
 	invitation, inventory, vouchers := w.run(first, "invite"), "network,tags,request\n", []string{"voucher", "add"}
 	for _, d := range w.devices[1:] {
-		request := w.run(d, append([]string{"join", invitation, "--name", d.Name}, d.endpoints...)...)
+		request := w.join(d, "state", d.seed, append([]string{invitation, "--name", d.Name}, d.endpoints...)...)
 		inventory += fmt.Sprintf("%s,%s,%s\n", d.network, d.tags, request)
 		if d.Voucher {
 			vouchers = append(vouchers, d.Name)
@@ -298,8 +299,9 @@ func (w *world) keep() {
 }
 
 func (w *world) noteHead(d *device) {
-	s := w.status(d)
-	w.note(event{Kind: head, Who: d.Name, Seq: s.Position, Text: s.Head})
+	if s := w.status(d); strings.Trim(s.Head, "0") != "" || d.network != "" { // one that waits to be added has no log
+		w.note(event{Kind: head, Who: d.Name, Seq: s.Position, Text: s.Head})
+	}
 }
 
 func (w *world) noteWatched(d *device) {

@@ -34,5 +34,5 @@ printf '%s\n' "$@" | xargs -P "${JOBS:-5}" -n 1 bash -c 'one "$0"'
 status=$?
 python3 "$here/falsify.py" "$out" || status=1
 [ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 ./e2e/admins ./e2e/storage -run 'TestAdminsRaceWhileTheirDesksFail|TestADaemonRestartsPastACommand|TestAnAuditIsWhole' || status=1
-[ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 -timeout 1h -v ./e2e/independent -parallel $(($(nproc) / 2 + 1)) -out "$out" || status=1
+[ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 -timeout 1h -v ./e2e/independent -parallel $(($(nproc) / 2 + 1)) -fleet -out "$out" || status=1
 exit $status
