@@ -36,6 +36,16 @@ Now a relay's next try takes both batches, while the earlier flights may still l
 A flight to the panel is never overtaken. A voucher starts afresh on a new request, so a steady stream of newcomers could keep a hub from ever landing one.
 
 **A late hub was buried in TCP connections.** Six hubs of one core, with 2,000 callers each, took 26.6 s to start and 330 MiB. [The bug](bugs/unread-callers-bury-a-hub-in-connections.md) has the loop. With both its rules they took 3.8 s and 167 MiB.
+These four runs of that start were made side by side, on one later commit, and on a busier machine:
+
+| rules | the last lease | a hub's memory, most | its messages |
+|---|---|---|---|
+| neither | no lease by 16 s | 366 MiB | 215,000 by then |
+| a crowd's dials wait 1 s | 11.6 s | 243 MiB | 186,000 |
+| the connections share one reader's turns | 8.7 s | 207 MiB | 164,000 |
+| **both** | **5.8 s** | **169 MiB** | 113,000 |
+
+I first took the shield against needless handshakes for the whole cause. The turns gain more.
 
 ## Work that grew as a product
 
