@@ -120,6 +120,27 @@ In the swarm, a hub with 8,000 callers came back from a freeze and asked each of
 Its timeouts came from each caller's last round trip, which was measured in calm. Now, if even the quickest of 64 answers within a second took over 0.25 s, no timeout is shorter than that answer's (`overlay/peers/lag.go`). So it also gives nobody up for its own delay.
 In the overlay's test, a hub with 600 callers and a lag of 1 s makes 513 checks where it made 1,589.
 
+## The runs
+
+At 17b08bd8, seed 707443 passed all of 28 draws. Earlier versions of the queue failed about one in 18.
+
+No fresh seed missed `cut-off`, `leased`, `sealed` or `no-crash`. The aim was 20,000 on the final code, and the machine had no room for that.
+
+| commit | seeds | `site-load` | `hub-load` | `recovery` | `nat-entries` |
+|---|---|---|---|---|---|
+| 17b08bd8 | 3,600 of mixed sizes, from 2,200,000 | 277 | 24 | 15 | 10 |
+| c3a0a0b6 | 3,800 more, from 2,300,000 | 236 | 34 | 12 | 1 |
+| c3a0a0b6 | 1,400 of those | 88 | 11 | 3 | 1 |
+| 518ad1ca | the same 1,400 | 84 | 11 | 3 | 1 |
+
+Only five were `wide`. Another 4,500 `tiny` seeds at db571677 missed no `cut-off` either.
+
+## Relayed tunnels are outside the queue
+
+A tester (a model) had laptops relay 8 Mbit/s through three hubs of 1 Mbit/s. A removal's first signature then often failed to reach the next admin, as it travels by links, which back off under such loss.
+In my runs of that, 518ad1ca lost the signature in two of four, and this code in none of four. It did in the tester's runs, so the kind remains.
+[Repeating the signature's datagram](../experiments/thin-hubs/lodge-again.patch) passed three runs of three, which shows no gain, and did not ship. The fix to try is to hold relayed data to the hub's budget.
+
 ## What was not built
 
 The aim was also one budget for a hub's processor, in place of the count of callers and the wait for handshakes. Both of those remain.
