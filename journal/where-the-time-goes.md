@@ -7,3 +7,70 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 1. The lab now judges each record where it lies, and gives hubs their own cores. Does that work across real machines, as crowded as those of the full run will be? That takes `health-system-6000` on 20 machines of 8 cores.
 2. With the hubs' new design, which devices are last among 30,000, and why? That takes 96 machines, which are nearly as crowded as those of the full run.
 3. Do 100,000 start, and cut a thief off while their tunnels carry traffic? How far is each phase from its limit? That takes 256 machines, which is all that can be had.
+
+## The table
+
+This is one run of `health-system-short` at 6c0b2511: 100,001 real daemons, with about 14,000 flows. Twelve removals came in calm, and nine while three wide hubs, 74 gateways and a server failed.
+I took 256 virtual machines of 8 cores, and left out the 16 that were slowest in a test of four seconds. That put 61 daemons on each shared core.
+Three machines gave no record in time, so the figures cover 98,641 devices. They were probably among the slowest, which flatters the tail.
+
+| phase | the limit | half | 90% | 99% | the last | the tail |
+|---|---|---|---|---|---|---|
+| start: the first process to a device's lease | 17 s | 19.6 s | 35.0 s | 45.5 s | 59.7 s | 24.7 s |
+| in calm: the deciding signature to a hub's bar | 0.03 s | 0.077 s | 0.082 s | 0.097 s | 0.53 s | 0.44 s |
+| to any device's bar | 0.35 s | 0.16 s | 0.39 s | 0.67 s | **4.8 s** | 4.4 s |
+| the same, only where the machine had cores to spare (69% of bars) | 0.35 s | 0.15 s | 0.33 s | 0.52 s | 1.2 s | 0.87 s |
+| to the accepted entry | | 2.2 s | 3.2 s | 4.4 s | 19 s | 16 s |
+| under faults: to any device's bar | 0.35 s | 0.32 s | 0.96 s | 3.1 s | **over 30 s** | |
+| the same, with cores to spare (50% of bars) | 0.35 s | 0.24 s | 0.53 s | 0.90 s | 3.2 s | 2.7 s |
+| to the accepted entry | | 7.8 s | 16 s | 35 s | not by the end | |
+| a flow's longest silence, in the whole run | | 0.94 s | 3.4 s | 13 s | **35 s** | |
+| `qmesh approve` | | 0.30 s | 0.39 s | 0.49 s | 0.49 s | |
+
+**How the limits were counted.** The start is the daemons' measured 283 ms of processor each, over about 1,690 shared cores. Real devices bring their own cores, so the target counts from the last process: the last lease came 4.5 s after it.
+A removal is light to a satellite site, 325 ms, and then 61 checks of 0.3 ms on one core. That limit is for the last device. For the typical one, light is 55 ms.
+
+Up to the 90%, the mean device spent its time like this. The first three columns are measured, by the kernel's scheduler and the emulated network, and the last is the remainder.
+
+| | computing | waiting for a core | on the wire | waiting for others | machines busy; stolen by their hosts | some process on disk |
+|---|---|---|---|---|---|---|
+| process to ready | 206 ms | 1,962 ms | | 1 ms | 59%; 7% | 1% |
+| ready to lease | 77 ms | 1,611 ms | | 3,100 ms | the same | |
+| a removal in calm | 2 ms | 17 ms | 93 ms | 52 ms | 50%; 9% | 5% |
+| a removal under faults | 8 ms | 71 ms | 128 ms | 131 ms | 70%; 8% | 7% |
+
+At the start, devices wait for enough vouchers to have started: the hubs had their leases at 16.5 s. In a removal they wait for the hops before them, and for their hub's turn.
+
+**The verdict is a failure.** One chain, no loss, the quorum, members only, resumption and the transfers' hashes all held. But `cut-off` had 9 breaches of the 30 s, `tunnels` had 330, and `stable` had 12 for late or missing records.
+
+## Why the last ones were last
+
+- **In calm it was slower machines.** The report lists 110 stragglers of the start and the removals. Every one was on a machine that was over 90% busy, or lost a tenth or more to its host. For those that I read, the order had reached the machine within 0.5 s, and then waited there.
+- **Under faults the product made the extra work that filled the machines.** Three of the twelve wide hubs died, with about 6,500 callers each. The table below shows what followed. A real laptop has its own core and would bear its share, but the hubs' load is real.
+- **The eight breaches that the report lists were at three gateways.** Two of those had restarted at 115 s. Each 30 s ran out after the last step, when the lab's own sampling also filled the machines. Whether an idle machine would have been in time is not known.
+- **The ten longest silences all came from sites that pass only TCP 443.** They began 6 to 16 s after the hubs died. Only the twelve wide hubs listen on that port.
+
+| | calm | faults |
+|---|---|---|
+| a hub's mean cores | 0.16 | 0.54 |
+| a hub's mean sending | 4.3 Mbit/s | 10.7 Mbit/s |
+| copies of one order that the median hub received | 12 | about 170 |
+| the largest hub's peak memory | 319 MiB | 1,013 MiB |
+| a roamer's sending | 3 kbit/s | 17 kbit/s |
+
+The swarm played the same faults at the hubs' load and cut off in 0.72 s. It has no tunnels, and its packed devices are never late, so it cannot show late callers and late hubs feeding each other.
+
+**What stands in the way,** in order: the work that a wide hub's death makes for the other hubs and for their callers; relays for TCP-only sites meanwhile; and 33 ms of processor for each removal at an ordinary daemon, which fills the lab's machines.
+In calm, the 99% is within twice the limit, and the last device is not.
+
+## The runs before it
+
+| run | what it showed |
+|---|---|
+| 6,027 daemons on 20 machines, 518ad1ca | Every check passed. The median cut-off was 0.59 s, and the worst 2.9 s. |
+| 30,003 on 96 machines, c91551b6 | Every check passed, but the median cut-off was 3.5 s and the worst 11.7 s. Some hosts stole half of a machine, and the lab had left 45 daemons one core. A late hub was buried in TCP connections, and grew to 614 MiB. Those last two were [then mended](starting-100000.md). |
+| 100,001 on 253 machines, 595d23be | All had leases about 4 s after the last process. **The rest was lost,** at a cost of 508 core-hours. |
+
+**Wrong guesses.** Judging took 163 s among 30,000, and I accepted that one starved machine explained it. In fact two kinds of event went to every machine, and among 100,000 the checker never finished. I had also let my script end the run before any machine had saved a summary.
+A second run of 30,000 would have shown this for a quarter of the price. [Each machine now saves first](timing-a-large-run.md), and the others are given back before one of them judges.
+I also hoped that a short test would find the machines whose hosts steal. Several that it kept lost 40 to 54% later.
