@@ -47,7 +47,7 @@ At the start, devices wait for enough vouchers to have started: the hubs had the
 
 - **In calm it was slower machines.** The report lists 110 stragglers of the start and the removals. Every one was on a machine that was over 90% busy, or lost a tenth or more to its host. For those that I read, the order had reached the machine within 0.5 s, and then waited there.
 - **Under faults the product made the extra work that filled the machines.** Three of the twelve wide hubs died, with about 6,500 callers each. The table below shows what followed. A real laptop has its own core and would bear its share, but the hubs' load is real.
-- **The eight breaches that the report lists were at three gateways.** Two of those had restarted at 115 s. Each 30 s ran out after the last step, when the lab's own sampling also filled the machines. Whether an idle machine would have been in time is not known.
+- **The eight breaches that the report lists were at three gateways.** Two of those had restarted at 115 s. Each 30 s ran out after the last step, when the lab's own sampling also filled the machines. At the third, [the order lay unread for 31 s](bugs/the-reader-of-removals-waits-for-the-node.md).
 - **The ten longest silences all came from sites that pass only TCP 443.** They began 6 to 16 s after the hubs died. Only the twelve wide hubs listen on that port.
 
 | | calm | faults |
@@ -62,6 +62,40 @@ The swarm played the same faults at the hubs' load and cut off in 0.72 s. It has
 
 **What stands in the way,** in order: the work that a wide hub's death makes for the other hubs and for their callers; relays for TCP-only sites meanwhile; and 33 ms of processor for each removal at an ordinary daemon, which fills the lab's machines.
 In calm, the 99% is within twice the limit, and the last device is not.
+
+## What the hubs did after three died
+
+**Measured.** The profiles add up nine surviving town hubs.
+
+- The load began with the deaths, before the gateways were killed. It outlasted the hubs' return by 15 s.
+- The 10 Mbit/s hubs went from sending 2.2 Mbit/s to 9.5, for 35 s. Their uplinks were full.
+- **No device logged a budget.**
+- A town hub went from 0.7 cores to 1.9.
+
+| core-seconds | calm | faults |
+|---|---|---|
+| in all | 412 | 1,090 |
+| `Roster.decoded`, largely within the next two rows | 40 | 197 |
+| `overlay.Tick` | 44 | 174 |
+| `replica.fetchFrom` | 10 | 74 |
+| sending the overlay's checks and orders | 41 | 112 |
+| receiving records | 6 | 43 |
+
+TLS handshakes took only 24. Machines were full and lost each other at times, which adds faults.
+
+**From the code.**
+
+- A hub's budget never falls below a quarter of its declared uplink, and the largest budget is 128 kB/s. So **a hub that declares over 4 Mbit/s can have none.** Only the pacer and the window ran, and neither holds callers back.
+- Each tick visits every peer and asks whether it is barred, under the links' lock. The roster's cache has 128 slots, for thousands of peers. `fetchFrom` also walks every link.
+
+**Guessed.** Callers of the dead hubs made others late. Late hubs seemed to lack orders, so each caller sent one (`Repairer.Trade`), which would explain the 170 copies. Full uplinks then kept the retries going. Nothing counted their bytes by kind.
+
+**To try, in order.**
+
+1. Name budgets as parts of the declared uplink, so that every hub can have one. A needless budget once slowed a start, so test that.
+2. Close barred peers' links when the view changes. Keep peers in a heap by due time, and walk only the links that claim news.
+3. Have a caller wait a random moment before it sends a hub an order that another hub holds.
+4. Count a hub's bytes by kind, and profile a thin hub.
 
 ## The runs before it
 
