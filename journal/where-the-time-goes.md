@@ -108,3 +108,13 @@ TLS handshakes took only 24. Machines were full and lost each other at times, wh
 **Wrong guesses.** Judging took 163 s among 30,000, and I accepted that one starved machine explained it. In fact two kinds of event went to every machine, and among 100,000 the checker never finished. I had also let my script end the run before any machine had saved a summary.
 A second run of 30,000 would have shown this for a quarter of the price. [Each machine now saves first](timing-a-large-run.md), and the others are given back before one of them judges.
 I also hoped that a short test would find the machines whose hosts steal. Several that it kept lost 40 to 54% later.
+
+## One machine is no worse
+
+`cutoff --daemons 1000` ran three times at each commit, in turn, on 32 quiet cores. The difference in time is within the noise.
+
+| | 66a9f5b0 | 23408ea9 |
+|---|---|---|
+| the median cut-off, where the floor is 24 ms | 31.7, 30.3, 33.2 ms | 31.1, 30.7, 30.5 ms |
+| the worst | 61, 47, 58 ms | 48, 47, 58 ms |
+| bytes that a device receives for each removal | 7,900 to 8,200 | 6,500 to 6,700 |
