@@ -130,7 +130,7 @@ func (g *Group) send(to int, echo record.Time) {
 }
 
 func (g *Group) pulse(ctx context.Context) {
-	proc.Hurry()
+	defer proc.Hurry()()
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
 	for n := 0; ; n++ {
@@ -162,7 +162,7 @@ func (g *Group) noteCut(effect record.Effect, from int, at record.Time) {
 }
 
 func (g *Group) listen() {
-	proc.Hurry()
+	defer proc.Hurry()()
 	for datagram := make([]byte, 256); ; {
 		n, source, err := g.conn.ReadFromUDPAddrPort(datagram)
 		if errors.Is(err, net.ErrClosed) {

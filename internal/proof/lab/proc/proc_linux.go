@@ -81,10 +81,17 @@ func StartAsService(cmd *exec.Cmd, cores []int) error {
 	return cmd.Start()
 }
 
-// Hurry gives the calling goroutine a thread of its own for good, which goes ahead of the daemons if the lab has the privilege.
-func Hurry() {
+// Hurry gives the calling goroutine a thread of its own, which goes ahead of the daemons if the lab has the privilege.
+// The goroutine must give the thread back. Otherwise it ends with the goroutine, and so does every detached process that it once started.
+func Hurry() (giveBack func()) {
 	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15)
+	thread := unix.Gettid()
+	usual, _ := unix.Getpriority(unix.PRIO_PROCESS, thread) // which is 20 less the niceness, and cannot fail for this thread
+	_ = unix.Setpriority(unix.PRIO_PROCESS, thread, -15)
+	return func() {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, thread, 20-usual)
+		runtime.UnlockOSThread()
+	}
 }
 
 // Widen sets a socket's receive buffer, past the system's limit if the lab has the privilege.

@@ -18,5 +18,5 @@ func Detach(*exec.Cmd)                                {}
 func AwaitStopped(int)                                { time.Sleep(100 * time.Millisecond) }
 func Memory(int) (pss, peak uint64)                   { return 0, 0 }
 func Scheduled(int) (running, runnable time.Duration) { return 0, 0 }
-func Hurry()                                          {}
+func Hurry() (giveBack func())                        { return func() {} }
 func Widen(conn *net.UDPConn, size int) error         { return conn.SetReadBuffer(size) }
