@@ -111,8 +111,8 @@ func (j *journal) loadBoltBucket(tree *boltTree, bucket span) (err error) {
 		err = tree.walkPage(span{bucket.data[boltHeader:], bucket.at + boltHeader}, visit)
 	}
 	// The fourth release keeps the sum of the checksums in the bucket's sequence number, beside the transaction that wrote it.
-	tally := native.Uint64(bucket.data[8:])
-	if kept := uint32(tally>>32) == uint32(j.header.Turn); err == nil && kept && uint32(tally) != sum {
+	checksum := native.Uint64(bucket.data[8:])
+	if kept := uint32(checksum>>32) == uint32(j.header.Turn); err == nil && kept && uint32(checksum) != sum {
 		return fmt.Errorf("%w: records are missing", wire.ErrDamaged)
 	}
 	return err

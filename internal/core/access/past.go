@@ -37,7 +37,7 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 		return a, err
 	}
 	last := d.possiblyBefore(period.until)
-	s := &sweep{dates: d, service: q.Service, find: find, period: period, lease: longestLease(e.History, d, period.from, last), tallies: map[source]*tally{}}
+	s := &sweep{dates: d, service: q.Service, find: find, period: period, lease: longestLease(e.History, d, period.from, last), totals: map[source]*total{}}
 	s.first = d.surelyBy(period.from - s.lease)
 	r, next := roster.Empty(), 0
 	for p := s.first; p <= last; p, next = p+1, p+1 {

@@ -22,9 +22,9 @@ type sweep struct {
 	lease   moment
 	first   int
 
-	roster  *roster.Roster
-	scene   *scene
-	tallies map[source]*tally
+	roster *roster.Roster
+	scene  *scene
+	totals map[source]*total
 
 	sawTarget, sawRouted bool
 }
@@ -57,7 +57,7 @@ func (s *sweep) enter(position int, r *roster.Roster, changes []roster.Change) e
 		for key := range affected(old, r, changes) {
 			if m, ok := old.Member(key); ok {
 				for _, e := range was.sources(m) {
-					s.turn(s.tallies[sourceOf(e)], position, verdict{})
+					s.turn(s.totals[sourceOf(e)], position, verdict{})
 				}
 			}
 			if m, ok := r.Member(key); ok {
@@ -67,7 +67,7 @@ func (s *sweep) enter(position int, r *roster.Roster, changes []roster.Change) e
 		return nil
 	}
 	s.scene = is
-	for _, t := range s.tallies {
+	for _, t := range s.totals {
 		s.turn(t, position, verdict{})
 	}
 	if target.Member != nil {
@@ -109,10 +109,10 @@ func (s *sweep) judgeMember(position int, m *roster.Member) {
 		if v.pieces == nil {
 			continue
 		}
-		t := s.tallies[sourceOf(e)]
+		t := s.totals[sourceOf(e)]
 		if t == nil {
-			t = &tally{since: s.first}
-			s.tallies[sourceOf(e)] = t
+			t = &total{since: s.first}
+			s.totals[sourceOf(e)] = t
 		}
 		s.turn(t, position, v)
 	}

@@ -72,8 +72,8 @@ func (r Removal) Notes() (lines []string) {
 	return lines
 }
 
-// Standing says whose signatures still bear on a device that is not removed, or nothing if nobody's do.
-func (r Removal) Standing() string {
+// StillSigned says whose signatures still bear on a device that is not removed, or nothing if nobody's do.
+func (r Removal) StillSigned() string {
 	switch {
 	case len(r.SuspendedBy) > 0:
 		return fmt.Sprintf("%s is still suspended, by the signature of %s", r.Device, strings.Join(r.SuspendedBy, ", "))
@@ -99,12 +99,12 @@ func Waiting(l *chain.Ledger, key wire.Key, d Decision) Removal {
 			most, a.Reason, a.Proposed = backers, c.ShownReason(), Instant(c.Made)
 		}
 	}
-	standing, _ := l.Removal(key)
+	now, _ := l.Removal(key)
 	if a.SignersUnknown = len(d.Certificate)+len(d.Orders) == 0 && l.Certificates(key) != nil; a.SignersUnknown {
-		standing.Signers = nil
+		now.Signers = nil
 	}
 	d.loose = chain.SignaturesIn(l.Signed(key))
-	a.readDecision(judges, d, standing.Signers, votes)
+	a.readDecision(judges, d, now.Signers, votes)
 	a.Reason = cmp.Or(a.Reason, l.Reason(key))
 	a.SuspendedBy = names(judges.Authority, l.Suspenders(key))
 	return a

@@ -142,7 +142,7 @@ func TestEachSuspensionIsNotedUpToTheLimit(t *testing.T) {
 	began := d.now
 	d.sign(d.Admins[1])
 	d.say(false, d.Admins[0])
-	if got := Now(d.ledger, d.keys[0]).Standing(); got != phone+" is still suspended, by the signature of admin2" {
+	if got := Now(d.ledger, d.keys[0]).StillSigned(); got != phone+" is still suspended, by the signature of admin2" {
 		t.Error(got)
 	}
 	d.sign(d.Admins[2:4]...)

@@ -76,7 +76,7 @@ func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Ke
 	for _, o := range d.Orders {
 		sigs = append(sigs, lists.Filter(o.Sigs, func(s chain.Signature) bool { return slices.Contains(entitled, s.Admin) })...)
 	}
-	for _, s := range chain.Standing(sigs) {
+	for _, s := range chain.Concurring(sigs) {
 		admins = append(admins, s.Admin)
 	}
 	return admins

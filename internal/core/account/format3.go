@@ -31,7 +31,7 @@ const signingPrefix = "account/signing/"
 func (d Decision) madeBy(b Ballot) bool {
 	same := func(s chain.Signature) bool { return s.Admin == b.Vote.Admin && slices.Equal(s.Heard, b.Vote.Heard) }
 	return slices.ContainsFunc(d.Orders, func(o chain.Order) bool {
-		return slices.ContainsFunc(chain.Standing(o.Sigs), same) && chain.RemovalID(o.Keys) == b.Header.Removes
+		return slices.ContainsFunc(chain.Concurring(o.Sigs), same) && chain.RemovalID(o.Keys) == b.Header.Removes
 	})
 }
 

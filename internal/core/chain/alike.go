@@ -23,12 +23,12 @@ func (l *Ledger) RemovalsOf(keys []wire.Key) (removals []Removal) {
 }
 
 func (l *Ledger) standAlike(a, b wire.Key) bool {
-	type standing struct {
+	type status struct {
 		certificate      *heldCertificate
 		barred, unlogged bool
 	}
-	of := func(key wire.Key) standing {
-		return standing{l.book.certified[key], has(l.book.barred, key), has(l.book.unlogged, key)}
+	of := func(key wire.Key) status {
+		return status{l.book.certified[key], has(l.book.barred, key), has(l.book.unlogged, key)}
 	}
 	if !l.certifies() || of(a) != of(b) || !slices.Equal(l.book.naming[a], l.book.naming[b]) { // in format 3, who may sign depends on the key
 		return false

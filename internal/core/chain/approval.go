@@ -90,8 +90,8 @@ func (t Tally) With(fresh Tally) Tally {
 	return Tally{Change: fresh.Change, Approvals: slices.CompactFunc(all, func(a, b Approval) bool { return a.Admin == b.Admin })}
 }
 
-// standing is Standing for approvals.
-func (t Tally) standing() Tally {
+// concurring is Concurring for approvals.
+func (t Tally) concurring() Tally {
 	if lists.Every(t.Approvals, func(a Approval) bool { return len(a.Heard) == 0 }) {
 		return t
 	}
@@ -99,8 +99,8 @@ func (t Tally) standing() Tally {
 	for i, a := range t.Approvals {
 		sigs[i] = Signature{Admin: a.Admin, Sig: a.Sig, Heard: a.Heard}
 	}
-	standing := Order{Sigs: Standing(sigs)}
-	return t.filter(func(a Approval) bool { return standing.SignedBy(a.Admin) })
+	concurring := Order{Sigs: Concurring(sigs)}
+	return t.filter(func(a Approval) bool { return concurring.SignedBy(a.Admin) })
 }
 
 func (t Tally) checkShape() error {

@@ -112,7 +112,7 @@ func (l *Ledger) Removals() (removals []Removal) {
 
 // Removal is Removals for one key.
 func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: removal.SignersOf(append(l.standingAgainst(key), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
+	r = Removal{Key: key, Signers: removal.SignersOf(append(l.concurringAgainst(key), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
 	r.Needs = l.quorumFor(key)
 	r.Outdated = !r.Complete && has(l.book.barred, key)
 	return r, r.Outdated || len(r.Signers) > 0
@@ -157,7 +157,7 @@ func (l *Ledger) addOrder(o Order) error {
 	if err := removal.VerifySignatures(l.scope, id, fresh); err != nil {
 		return err
 	}
-	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
+	if fresh = l.countIn(id, o.Keys, fresh); len(fresh) == 0 {
 		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
 	}
 	if l.keepsBack(o) {
@@ -175,8 +175,8 @@ func (l *Ledger) takes(id wire.Hash, s Signature) bool {
 	return !slices.ContainsFunc(l.book.orders[id].Sigs, stays) && !l.needed(id, s.Admin, s)
 }
 
-// tallyVotes counts the order signatures that came with the votes on some entries.
-func (l *Ledger) tallyVotes(nodes ...*Node) {
+// countVotes counts the order signatures that came with the votes on some entries.
+func (l *Ledger) countVotes(nodes ...*Node) {
 	for _, n := range nodes {
 		if len(n.Removes) == 0 {
 			continue
@@ -184,13 +184,13 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		if n.Header.Format >= CertificateFormat && (l.certifies() || n.Header.Removes != RemovalID(n.Removes)) {
 			l.certifyVotes(n)
 		} else if !l.lapsedAtTheSwitch(n) {
-			l.tallyOrder(n)
+			l.countOrder(n)
 		}
 	}
 }
 
-// tally takes new, verified signatures, and returns those that were within quota.
-func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signature {
+// countIn takes new, verified signatures, and returns those that were within quota.
+func (l *Ledger) countIn(id wire.Hash, keys []wire.Key, sigs []Signature) []Signature {
 	if len(sigs) == 0 {
 		return nil
 	}
@@ -279,7 +279,7 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 		judge := l.legacy.Showing(sigs, key, l.Barred(key))
 		shown := judge.Quorum(sigs, key)
 		if shown == nil {
-			shown = Standing(lists.Filter(sigs, func(s Signature) bool { return l.legacy.MayRemove(s.Admin, key) }))
+			shown = Concurring(lists.Filter(sigs, func(s Signature) bool { return l.legacy.MayRemove(s.Admin, key) }))
 		}
 		var taken []Signature
 		for _, id := range ids {
@@ -342,5 +342,5 @@ func (l *Ledger) reviewOrders() {
 	l.shedSignatures(sortedKeys(l.book.naming))
 	// Votes by incoming admins start to count, and a lower quorum may complete an order.
 	l.enforce(sortedKeys(l.book.naming))
-	l.tallyVotes(l.nodes...)
+	l.countVotes(l.nodes...)
 }

@@ -36,8 +36,8 @@ func (l *Ledger) obey(keys []wire.Key) {
 	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
 }
 
-// tallyOrder adds the signatures in an entry's votes to the others against its keys.
-func (l *Ledger) tallyOrder(n *Node) {
+// countOrder adds the signatures in an entry's votes to the others against its keys.
+func (l *Ledger) countOrder(n *Node) {
 	o := orderIn(n.Removes, n.Votes)
 	if quorate(&n.Header, n.judges, n.Votes) {
 		fresh := l.news.Fresh.Orders // they travel with the votes
@@ -47,7 +47,7 @@ func (l *Ledger) tallyOrder(n *Node) {
 	if n.Header.Admins.Position > l.head.Header.Position { // they count once those admins are in office here
 		return
 	}
-	l.tally(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
+	l.countIn(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
 		return !l.takes(n.Header.Removes, s) || l.standing(s.Admin, n.Removes) != nil
 	}))
 }

@@ -57,8 +57,8 @@ func WithRecoveredMark(heard Heard) Heard {
 
 func bySerialsAdmin(a, b Serial) int { return a.Admin.Compare(b.Admin) }
 
-// StandingVotes is Standing for the votes on one entry.
-func StandingVotes(votes []Vote) []Vote {
+// ConcurringVotes is Concurring for the votes on one entry.
+func ConcurringVotes(votes []Vote) []Vote {
 	if !slices.ContainsFunc(votes, func(v Vote) bool { return len(v.Heard) > 0 }) {
 		return votes
 	}
@@ -66,8 +66,8 @@ func StandingVotes(votes []Vote) []Vote {
 	for i := range votes {
 		sigs[i] = votes[i].signature()
 	}
-	standing := Order{Sigs: Standing(sigs)}
-	return slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return !standing.SignedBy(v.Admin) })
+	concurring := Order{Sigs: Concurring(sigs)}
+	return slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return !concurring.SignedBy(v.Admin) })
 }
 
 func (v *Vote) signature() Signature { return Signature{Admin: v.Admin, Sig: v.Sig, Heard: v.Heard} }

@@ -148,7 +148,7 @@ func TestStandingFindsTheMostThatFit(t *testing.T) {
 				most = max(most, bits.OnesCount(set))
 			}
 		}
-		if got := len(chain.Standing(sigs)); got != most {
+		if got := len(chain.Concurring(sigs)); got != most {
 			t.Fatalf("seed %d: %d fit, and it found %d", seed, most, got)
 		}
 	}

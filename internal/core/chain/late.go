@@ -54,7 +54,7 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 				sigs = append(sigs, o.Sigs...)
 			}
 		}
-		sigs = Standing(l.against(key, sigs))
+		sigs = Concurring(l.against(key, sigs))
 		withdrew := func(admin wire.Key) bool { return l.Withdrew(admin, key) }
 		willing := lists.Filter(sigs, func(s Signature) bool { return !withdrew(s.Admin) })
 		if len(willing) < len(sigs) && !l.enough(willing, key) && !l.loggedInSpiteOfAWord(key) {

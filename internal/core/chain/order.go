@@ -35,8 +35,8 @@ func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key, heard ...Se
 	return removal.SignOrder(scope, admin, keys, heard...)
 }
 
-// Standing is [removal.Standing].
-func Standing(sigs []Signature) []Signature { return removal.Standing(sigs) }
+// Concurring is [removal.Concurring].
+func Concurring(sigs []Signature) []Signature { return removal.Concurring(sigs) }
 
 // SignaturesIn is [removal.SignaturesIn].
 func SignaturesIn(orders []Order) []Signature { return removal.SignaturesIn(orders) }

@@ -135,7 +135,7 @@ func (l *Ledger) certifying(key wire.Key) []Signature {
 
 // Reason returns the reason that the signers give for an unlogged removal, if any.
 func (l *Ledger) Reason(key wire.Key) string {
-	for _, sigs := range [][]Signature{l.certifying(key), Standing(l.meantAgainst(key))} {
+	for _, sigs := range [][]Signature{l.certifying(key), Concurring(l.meantAgainst(key))} {
 		if s, ok := removal.StatedReason(sigs); ok {
 			return s.Reason.Text
 		}
@@ -159,7 +159,7 @@ func (l *Ledger) SharedReason(keys []wire.Key) (reason string) {
 
 // quorumFor returns Removal.Needs.
 func (l *Ledger) quorumFor(key wire.Key) int {
-	present, sigs := l.judges.Present(), Standing(l.meantAgainst(key))
+	present, sigs := l.judges.Present(), Concurring(l.meantAgainst(key))
 	later := lists.Filter(sigs, func(s Signature) bool { return s.Named() && s.Under.Position > present.Position })
 	if 2*len(later) <= len(sigs) {
 		return present.K

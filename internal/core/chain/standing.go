@@ -183,7 +183,7 @@ func (l *Ledger) meantAgainst(key wire.Key, extra ...Signature) []Signature {
 func (l *Ledger) CompletedUnder(a *roster.Authority) (keys []wire.Key) {
 	serves := func(s Signature) bool { return a.IsAdmin(s.Admin) }
 	for _, key := range sortedKeys(l.book.naming) {
-		if !l.Barred(key) && len(Standing(lists.Filter(l.meantAgainst(key), serves))) >= a.K {
+		if !l.Barred(key) && len(Concurring(lists.Filter(l.meantAgainst(key), serves))) >= a.K {
 			keys = append(keys, key)
 		}
 	}

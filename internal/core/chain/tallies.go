@@ -79,7 +79,7 @@ func (l *Ledger) unwithdrawn(c *roster.Change, t Tally) Tally {
 
 // countable leaves out convicts' approvals, and those given under admins whom this ledger has yet to hear of.
 func (l *Ledger) countable(t Tally) Tally {
-	return t.filter(func(a Approval) bool { return l.proofs[a.Admin] == nil && a.Under <= l.head.admins.Position }).standing()
+	return t.filter(func(a Approval) bool { return l.proofs[a.Admin] == nil && a.Under <= l.head.admins.Position }).concurring()
 }
 
 // decides reports whether some countable approvals are a quorum. None counts in a smaller one than its admin knew.

@@ -145,7 +145,7 @@ func counted(h *Header, votes []Vote) []Vote {
 	if h.Reseat {
 		return votes
 	}
-	return StandingVotes(votes)
+	return ConcurringVotes(votes)
 }
 
 // merged returns some votes with others in place of their admins' earlier ones, in order of admin.

@@ -215,7 +215,7 @@ func (l *Ledger) addWithdrawal(in Withdrawal) error {
 	l.news.Uncounted = true
 	l.markWithdrawn(l.nodes...)
 	if w.Renews {
-		l.tallyVotes(l.nodes...)
+		l.countVotes(l.nodes...)
 	} else {
 		l.shedSignatures(w.Keys)
 		l.reviewTallies()

@@ -17,7 +17,7 @@ type canvass struct {
 	began, due time.Duration
 	tries      int
 	// asked holds when each peer was first asked, and quiet until when it is left alone.
-	asked, quiet tally
+	asked, quiet latest
 	// working holds the peers that have said to wait since they were last asked.
 	working map[wire.Key]bool
 	// moved means that the list may have changed since the last try.
@@ -28,7 +28,7 @@ type canvass struct {
 }
 
 func (c *canvass) start(now time.Duration) {
-	*c = canvass{open: true, began: now, due: now, asked: tally{}, quiet: tally{}, working: map[wire.Key]bool{}, took: c.took}
+	*c = canvass{open: true, began: now, due: now, asked: latest{}, quiet: latest{}, working: map[wire.Key]bool{}, took: c.took}
 }
 
 // next returns when ask has work.

@@ -16,7 +16,7 @@ const leastGap = 500 * time.Millisecond
 // A confirmer is a voucher's proof to itself that it is not cut off. It seeks one only to grant.
 type confirmer struct {
 	asOf    time.Duration
-	answers tally // of sealers only
+	answers latest // of sealers only
 	backlog backlog
 
 	// wanted is the confirmation that the requests on file need, until wantedTill.
@@ -80,13 +80,13 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if !ok {
 		return fmt.Errorf("%w: answer to a nonce that this device has not made since it booted", wire.ErrReplayed)
 	}
-	if len(a.Standing.Barred) > maxNamed {
+	if len(a.Frontier.Barred) > maxNamed {
 		return fmt.Errorf("%w: answer", wire.ErrOversized)
 	}
 	if k.mustering() {
-		k.noteMustered(from, a.Standing)
+		k.noteMustered(from, a.Frontier)
 	}
-	if a.Standing.Digest == unsure && k.facts.counts(from) {
+	if a.Frontier.Digest == unsure && k.facts.counts(from) {
 		k.recovering.raise(from, made)
 		return nil
 	}
@@ -96,14 +96,14 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if _, asked := k.roll[from]; asked {
 		k.roll.raise(from, made)
 	}
-	if !k.facts.counts(from) || k.facts.outdated(a.Standing) {
+	if !k.facts.counts(from) || k.facts.outdated(a.Frontier) {
 		return nil
 	}
-	w := word{voucher: from, made: made, standing: a.Standing}
+	w := word{voucher: from, made: made, frontier: a.Frontier}
 	if k.facts.dated() {
 		k.calendar.answered(w, k.now.Boot)
 	}
-	if k.facts.holds(w.standing) {
+	if k.facts.holds(w.frontier) {
 		k.countAnswer(w)
 	} else {
 		k.confirm.backlog.add(w)

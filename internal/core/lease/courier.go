@@ -219,7 +219,7 @@ func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 	if !k.facts.counts(voucher) || r.Grant.Age > 0 || len(r.Path)+bits.Len(uint(len(e.petition))) > maxPath {
 		return nil
 	}
-	if !k.facts.holds(r.Grant.Standing) {
+	if !k.facts.holds(r.Grant.Frontier) {
 		k.cfg.Host.Fetch(from)
 	}
 	e.replies = append(slices.DeleteFunc(e.replies, func(old Reply) bool { return old.Grant.Voucher == voucher }), *r)
@@ -333,6 +333,6 @@ func (k *Keeper) deliver(c *consignment, device wire.Key) {
 	}
 	for _, r := range c.replies {
 		k.send(device, Message{Reply: &Reply{Nonce: p.nonce, Path: slices.Concat(p.path, r.Path), Grant: r.Grant}})
-		k.sendList(device, r.Grant.Standing.Digest, 0)
+		k.sendList(device, r.Grant.Frontier.Digest, 0)
 	}
 }

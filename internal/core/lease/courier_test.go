@@ -146,7 +146,7 @@ func TestAForgedGrantIsRefusedByWhoeverAsked(t *testing.T) {
 	w := newWorld(t, 7, 3, long)
 	gateway, courier := w.gateway(1), w.laptop(2)
 	refuses := func(d *device, as string, nonce Nonce) {
-		replies, _ := Sign(w.org.Scope, w.org.Signer(courier.name), []Nonce{nonce}, 0, d.facts().Standing)
+		replies, _ := Sign(w.org.Scope, w.org.Signer(courier.name), []Nonce{nonce}, 0, d.facts().Frontier)
 		replies[0].Grant.Voucher = w.gateway(3).key
 		if err := d.keeper.Receive(d.now(), courier.key, Message{Reply: &replies[0]}); !errors.Is(err, wire.ErrForged) {
 			t.Errorf("the %s gave %v", as, err)
@@ -168,9 +168,9 @@ func TestAGrantCountsOnlyFromAVoucherAndForADeviceThatHoldsWhatItNames(t *testin
 	w := newWorld(t, 3, 2, long)
 	d, stolen := w.laptop(1), w.gateway(2).key
 	before := d.facts()
-	ahead, barring := Standing{Position: before.Standing.Position + 1}, before.Standing
+	ahead, barring := Frontier{Position: before.Frontier.Position + 1}, before.Frontier
 	barring.Barred = []wire.Key{stolen}
-	if !before.counts(stolen) || before.counts(d.key) || !before.holds(before.Standing) || before.holds(ahead) || before.holds(barring) {
+	if !before.counts(stolen) || before.counts(d.key) || !before.holds(before.Frontier) || before.holds(ahead) || before.holds(barring) {
 		t.Error("before the removal")
 	}
 	d.learn(map[wire.Key]bool{stolen: true})
@@ -198,7 +198,7 @@ func TestATrueGrantForAnotherNonceOrAnOldOneIsRefused(t *testing.T) {
 	old := d.keeper.mint.nonce(d.now().Boot)
 	w.Run(long)
 	for want, nonce := range map[error]Nonce{wire.ErrOlder: old, wire.ErrReplayed: gateway.keeper.mint.nonce(d.now().Boot)} {
-		replies, _ := Sign(w.org.Scope, w.org.Signer(gateway.name), []Nonce{nonce}, 0, d.facts().Standing)
+		replies, _ := Sign(w.org.Scope, w.org.Signer(gateway.name), []Nonce{nonce}, 0, d.facts().Frontier)
 		if err := d.keeper.Receive(d.now(), gateway.key, Message{Reply: &replies[0]}); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}

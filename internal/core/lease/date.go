@@ -37,7 +37,7 @@ func (o origin) date(at time.Duration) int64 {
 // refine takes in a date that was read between a nonce and now. An origin that fits it stays, so that
 // a slow answer does no harm. Otherwise the date counts from the nonce, which is the latest that it can mean.
 func (o origin) refine(w word, now time.Duration) origin {
-	earliest, latest := originOf(w.standing.Date, now), originOf(w.standing.Date, w.made)
+	earliest, latest := originOf(w.frontier.Date, now), originOf(w.frontier.Date, w.made)
 	if earliest <= o && o <= latest {
 		return o
 	}
@@ -93,7 +93,7 @@ const (
 	disputeLength = 3 * lapsedRetry
 )
 
-// dated reports whether standings carry the date. Earlier formats have no expiries.
+// dated reports whether frontiers carry the date. Earlier formats have no expiries.
 func (f *Facts) dated() bool { return f.Roster.Format() >= 3 }
 
 func (k *Keeper) lacksDate() bool { return k.facts.dated() && k.calendar.agreed == 0 }
@@ -124,9 +124,9 @@ func (k *Keeper) medianClock() origin {
 	return 0
 }
 
-// standingAt is this device's standing, with the date by some clock at a reading of clock.Time.Boot.
-func (k *Keeper) standingAt(by origin, at time.Duration) Standing {
-	s := k.facts.Standing
+// frontierAt is this device's frontier, with the date by some clock at a reading of clock.Time.Boot.
+func (k *Keeper) frontierAt(by origin, at time.Duration) Frontier {
+	s := k.facts.Frontier
 	if k.facts.dated() {
 		s.Date = by.date(at)
 	}
@@ -134,7 +134,7 @@ func (k *Keeper) standingAt(by origin, at time.Duration) Standing {
 }
 
 func (c *calendar) answered(w word, now time.Duration) {
-	if w.standing.Date != 0 {
+	if w.frontier.Date != 0 {
 		c.clocks[w.voucher] = c.clocks[w.voucher].refine(w, now)
 	} else if _, heard := c.clocks[w.voucher]; !heard {
 		c.clocks[w.voucher] = 0
@@ -143,11 +143,11 @@ func (c *calendar) answered(w word, now time.Duration) {
 
 func (c *calendar) granted(w word, now time.Duration, m int) {
 	newer := func(g dating) bool { return g.voucher == w.voucher && g.made > w.made }
-	if w.standing.Date == 0 || slices.ContainsFunc(c.grants, newer) {
+	if w.frontier.Date == 0 || slices.ContainsFunc(c.grants, newer) {
 		return
 	}
 	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.voucher == w.voucher })
-	c.grants = append(c.grants, dating{w.voucher, w.made, c.prior().refine(w, now), originOf(w.standing.Date, now)})
+	c.grants = append(c.grants, dating{w.voucher, w.made, c.prior().refine(w, now), originOf(w.frontier.Date, now)})
 	if len(c.grants) < m {
 		return
 	}

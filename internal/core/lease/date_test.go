@@ -8,9 +8,9 @@ import (
 	"qmesh/internal/core/view"
 )
 
-// lie is a liar's standing: it has heard no news, and gives the date by its own wall clock.
-func (d *device) lie() Standing {
-	s := NewStanding(0, d.w.org.Scope.Log, nil)
+// lie is a liar's frontier: it has heard no news, and gives the date by its own wall clock.
+func (d *device) lie() Frontier {
+	s := NewFrontier(0, d.w.org.Scope.Log, nil)
 	s.Date = d.now().Wall.UnixMilli()
 	return s
 }
@@ -96,7 +96,7 @@ func TestALaterDateStandsIfNobodyElseAnswers(t *testing.T) {
 	w.Run(time.Minute)
 	c, now := &d.keeper.calendar, d.now().Boot
 	for site, ahead := range []time.Duration{0, 0, day} {
-		c.granted(word{voucher: w.gateway(1 + site).key, made: now, standing: Standing{Date: c.agreed.date(now + ahead)}}, now, 3)
+		c.granted(word{voucher: w.gateway(1 + site).key, made: now, frontier: Frontier{Date: c.agreed.date(now + ahead)}}, now, 3)
 	}
 	d.step()
 	w.Run(disputeLength)
@@ -151,7 +151,7 @@ func TestACutOffDeviceKeepsTheDateOrKnowsThatItHasNot(t *testing.T) {
 
 func TestASlowGrantLeavesTheDateAlone(t *testing.T) {
 	c := calendar{agreed: 1e12}
-	c.granted(word{made: time.Minute, standing: Standing{Date: c.agreed.date(time.Hour)}}, 2*time.Hour, 1)
+	c.granted(word{made: time.Minute, frontier: Frontier{Date: c.agreed.date(time.Hour)}}, 2*time.Hour, 1)
 	if c.agreed != 1e12 {
 		t.Errorf("the date moved by %d ms", c.agreed-1e12)
 	}

@@ -133,7 +133,7 @@ func (k *Keeper) grant(batch []*request) {
 	}
 	age := max(arrived-k.confirm.asOf, 0)
 	k.granter.signed = k.now.Boot
-	replies, err := Sign(k.cfg.Scope, k.cfg.Self, nonces, age, k.standingAt(k.medianClock(), arrived))
+	replies, err := Sign(k.cfg.Scope, k.cfg.Self, nonces, age, k.frontierAt(k.medianClock(), arrived))
 	if err != nil {
 		k.cfg.Host.Emit(view.Event{Kind: view.Problem, Detail: err.Error()})
 		return

@@ -15,7 +15,7 @@ const patience = time.Second
 // A holder is the state of a device's own lease.
 type holder struct {
 	end     time.Duration // longAgo while lapsed
-	grants  tally
+	grants  latest
 	backlog backlog
 
 	settler
@@ -28,7 +28,7 @@ type holder struct {
 	canvass canvass
 	since   time.Duration
 	nonceAt time.Duration
-	prompt  tally
+	prompt  latest
 	// calledAt is when the site last renewed together.
 	calledAt time.Duration
 	// bringer passed on its last fresh grant, which may have come in a file.
@@ -133,7 +133,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if k.now.Boot-made >= k.facts.length() {
 		return fmt.Errorf("%w: lease grant for a nonce made more than a lease ago", wire.ErrOlder)
 	}
-	w := word{voucher: r.Grant.Voucher, made: made, age: r.Grant.Age, standing: r.Grant.Standing}
+	w := word{voucher: r.Grant.Voucher, made: made, age: r.Grant.Age, frontier: r.Grant.Frontier}
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 		k.holder.bringer = from
 		k.lent(from)
 	}
-	if !k.facts.holds(w.standing) {
+	if !k.facts.holds(w.frontier) {
 		k.cfg.Host.Fetch(from)
 		if k.facts.counts(w.voucher) {
 			k.holder.backlog.add(w)
@@ -153,17 +153,17 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	return nil
 }
 
-// releaseGrants counts the grants whose standing the device has come to hold.
+// releaseGrants counts the grants whose frontier the device has come to hold.
 func (k *Keeper) releaseGrants() {
 	for _, w := range k.holder.backlog.release(&k.facts) {
 		k.countGrant(w)
 	}
 }
 
-// countGrant takes in a grant from an unbarred voucher whose standing the device holds.
+// countGrant takes in a grant from an unbarred voucher whose frontier the device holds.
 func (k *Keeper) countGrant(w word) {
 	h, length, m := &k.holder, k.facts.length(), k.facts.Roster.Authority().M()
-	if k.facts.outdated(w.standing) {
+	if k.facts.outdated(w.frontier) {
 		return
 	}
 	k.witness(w)

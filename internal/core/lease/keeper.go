@@ -55,7 +55,7 @@ type Config struct {
 	Lag func() time.Duration
 	// Unset reads clock.Machine.Unset afresh. If it is nil, that never changes.
 	Unset func() bool
-	// Unlogged returns the keys that the current Facts' Standing names.
+	// Unlogged returns the keys that the current Facts' Frontier names.
 	Unlogged func() []wire.Key
 	// Stored is the last that was saved, if any.
 	Stored Stored
@@ -73,7 +73,7 @@ type Stored struct {
 // Facts is what the device knows of the log.
 type Facts struct {
 	Roster   *roster.Roster
-	Standing Standing
+	Frontier Frontier
 	Barred   func(wire.Key) bool
 	// Signed is when the admins signed the accepted head, if it says so.
 	Signed time.Time
@@ -102,8 +102,8 @@ func (f *Facts) confirms(key wire.Key) bool {
 
 // holds reports whether the device holds at least what s names. Accepted logs
 // are prefixes of one chain, so a lower position is one that it has passed.
-func (f *Facts) holds(s Standing) bool {
-	mine := f.Standing
+func (f *Facts) holds(s Frontier) bool {
+	mine := f.Frontier
 	if s.Position > mine.Position || s.Position == mine.Position && s.Head != mine.Head {
 		return false
 	}
@@ -118,11 +118,11 @@ func (f *Facts) holds(s Standing) bool {
 
 // outdated reports whether the voucher behind a grant or an answer had yet to hear of the present sealers. It was confirmed by others,
 // who may have been replaced long ago, or by itself alone. Its disk may be from before its seat, and lack all that it has sealed there.
-func (f *Facts) outdated(s Standing) bool { return s.Position < f.Seated }
+func (f *Facts) outdated(s Frontier) bool { return s.Position < f.Seated }
 
 // honours reports whether a grant counts as it stands.
 func (f *Facts) honours(g *Grant) bool {
-	return f.counts(g.Voucher) && f.holds(g.Standing) && !f.outdated(g.Standing)
+	return f.counts(g.Voucher) && f.holds(g.Frontier) && !f.outdated(g.Frontier)
 }
 
 func (f *Facts) length() time.Duration { return f.Roster.Authority().Lease }
@@ -171,26 +171,26 @@ type Keeper struct {
 	clientele  clientele
 	checkIns   checkIns
 	freshTill  time.Duration // until when the last Fresh request is on file
-	recovering tally         // when each voucher last answered that it is unsure
-	roll       tally         // when the devices that Answering asked about last answered
+	recovering latest        // when each voucher last answered that it is unsure
+	roll       latest        // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
 func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, recovering: tally{}}
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: latest{}, recovering: latest{}}
 	var seed [48]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed lease nonces: %w", err)
 	}
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
-	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
+	k.holder = holder{end: longAgo, calledAt: longAgo, grants: latest{}, prompt: latest{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: latest{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
 	k.lender.served, k.timekeeper.started = longAgo, now.Boot
 	k.facts.lists, k.courier.partial = map[wire.Hash]List{}, map[wire.Key]partialList{}
-	k.relay = relay{queue: map[asker]*request{}, engaged: tally{}}
+	k.relay = relay{queue: map[asker]*request{}, engaged: latest{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := errors.Join(k.restore(), k.restorePast()); err != nil {
 		return nil, err
@@ -206,7 +206,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	before := k.facts
 	facts.congested, facts.lists = before.congested, before.lists
 	k.facts = facts
-	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses} {
+	for _, t := range []latest{k.holder.grants, k.holder.prompt, k.holder.witnesses} {
 		t.keep(facts.counts)
 	}
 	k.confirm.answers.keep(facts.confirms)
@@ -258,7 +258,7 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
 	case m.Ask != nil:
-		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.answer()}})
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Frontier: k.answer()}})
 	case m.Answer != nil:
 		return k.answered(from, m.Answer)
 	case m.Request != nil:
@@ -282,12 +282,12 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	return nil
 }
 
-// answer is the standing that this device gives to one that asks.
-func (k *Keeper) answer() Standing {
+// answer is the frontier that this device gives to one that asks.
+func (k *Keeper) answer() Frontier {
 	if k.forgetful() {
-		return Standing{Position: k.facts.Standing.Position, Head: k.facts.Standing.Head, Digest: unsure}
+		return Frontier{Position: k.facts.Frontier.Position, Head: k.facts.Frontier.Head, Digest: unsure}
 	}
-	s := k.standingAt(k.vouchedClock(), k.now.Boot)
+	s := k.frontierAt(k.vouchedClock(), k.now.Boot)
 	if k.cfg.Restored && k.plain(k.self) {
 		s.Digest = unsure
 	}

@@ -12,7 +12,7 @@ import (
 // another grant, but a carried one must count whatever the log has done meanwhile. So the list travels
 // with it, and the grant counts at any device that bars all of those keys.
 
-// A List is the keys that a Standing's Digest stands for, in order. It proves itself by that digest.
+// A List is the keys that a Frontier's Digest stands for, in order. It proves itself by that digest.
 type List []wire.Key
 
 func (l List) digest() wire.Hash { return wire.Digest("standing/1", []wire.Key(l)) }
@@ -36,7 +36,7 @@ const maxLists = 8
 
 // list returns the keys that a digest stands for, or nil if the device does not know them.
 func (k *Keeper) list(digest wire.Hash) List {
-	if digest != (wire.Hash{}) && digest == k.facts.Standing.Digest {
+	if digest != (wire.Hash{}) && digest == k.facts.Frontier.Digest {
 		return slices.SortedFunc(slices.Values(k.cfg.Unlogged()), wire.Key.Compare)
 	}
 	return k.facts.lists[digest]
@@ -46,7 +46,7 @@ func (k *Keeper) list(digest wire.Hash) List {
 func (k *Keeper) listsFor(replies []Reply) (lists []List) {
 	seen := map[wire.Hash]bool{}
 	for _, r := range replies {
-		digest := r.Grant.Standing.Digest
+		digest := r.Grant.Frontier.Digest
 		if list := k.list(digest); list != nil && !seen[digest] {
 			lists, seen[digest] = append(lists, list), true
 		}
@@ -58,7 +58,7 @@ func (k *Keeper) listsFor(replies []Reply) (lists []List) {
 func (k *Keeper) learnLists(renewal *Renewal) {
 	for _, list := range renewal.Lists {
 		digest := list.digest()
-		if slices.ContainsFunc(renewal.Replies, func(r Reply) bool { return r.Grant.Standing.Digest == digest }) {
+		if slices.ContainsFunc(renewal.Replies, func(r Reply) bool { return r.Grant.Frontier.Digest == digest }) {
 			k.facts.lists[digest] = list
 		}
 	}

@@ -31,7 +31,7 @@ type Message struct {
 type Answer struct {
 	_        struct{} `cbor:",toarray"`
 	Nonce    Nonce
-	Standing Standing
+	Frontier Frontier
 }
 
 // A Request asks for grants.
@@ -75,7 +75,7 @@ type Grant struct {
 	// Age is how long before the last of the nonces arrived the voucher was
 	// confirmed, or 0 if it was confirmed after.
 	Age      time.Duration
-	Standing Standing
+	Frontier Frontier
 	Sig      wire.Sig
 }
 
@@ -84,14 +84,14 @@ func (g *Grant) message(scope wire.Scope, root wire.Hash) []byte {
 		_        struct{} `cbor:",toarray"`
 		Root     wire.Hash
 		Age      time.Duration
-		Standing Standing
-	}{Root: root, Age: g.Age, Standing: g.Standing})
+		Frontier Frontier
+	}{Root: root, Age: g.Age, Frontier: g.Frontier})
 }
 
 // Sign grants every nonce with one signature, and returns a reply for each.
-func Sign(scope wire.Scope, voucher wire.Signer, nonces []Nonce, age time.Duration, standing Standing) ([]Reply, error) {
+func Sign(scope wire.Scope, voucher wire.Signer, nonces []Nonce, age time.Duration, frontier Frontier) ([]Reply, error) {
 	root, paths := merkle(nonces)
-	grant := Grant{Voucher: voucher.Public(), Age: age, Standing: standing}
+	grant := Grant{Voucher: voucher.Public(), Age: age, Frontier: frontier}
 	var err error
 	if grant.Sig, err = voucher.Sign(grant.message(scope, root)); err != nil {
 		return nil, fmt.Errorf("sign a lease grant: %w", err)
@@ -105,7 +105,7 @@ func Sign(scope wire.Scope, voucher wire.Signer, nonces []Nonce, age time.Durati
 
 func (r *Reply) verify(scope wire.Scope) error {
 	g := &r.Grant
-	if len(r.Path) > maxPath || len(g.Standing.Barred) > maxNamed {
+	if len(r.Path) > maxPath || len(g.Frontier.Barred) > maxNamed {
 		return fmt.Errorf("%w: lease grant", wire.ErrOversized)
 	}
 	if g.Age < 0 {
@@ -117,11 +117,11 @@ func (r *Reply) verify(scope wire.Scope) error {
 	return nil
 }
 
-// maxNamed keeps a Standing within two datagrams.
+// maxNamed keeps a Frontier within two datagrams.
 const maxNamed = 64
 
-// A Standing names a device's accepted head and its unlogged removal orders.
-type Standing struct {
+// A Frontier names a device's accepted head and its unlogged removal orders.
+type Frontier struct {
 	Position uint64    `cbor:"1,keyasint,omitempty"`
 	Head     wire.Hash `cbor:"2,keyasint,omitzero"`
 	// Barred lists the keys in those orders. Past maxNamed, Digest stands for them.
@@ -131,9 +131,9 @@ type Standing struct {
 	Date int64 `cbor:"5,keyasint,omitempty"`
 }
 
-// NewStanding names a head and the keys barred by orders that it does not log.
-func NewStanding(position uint64, head wire.Hash, barred []wire.Key) Standing {
-	s := Standing{Position: position, Head: head, Barred: slices.SortedFunc(slices.Values(barred), wire.Key.Compare)}
+// NewFrontier names a head and the keys barred by orders that it does not log.
+func NewFrontier(position uint64, head wire.Hash, barred []wire.Key) Frontier {
+	s := Frontier{Position: position, Head: head, Barred: slices.SortedFunc(slices.Values(barred), wire.Key.Compare)}
 	if len(barred) > maxNamed {
 		s.Barred, s.Digest = nil, List(s.Barred).digest()
 	}

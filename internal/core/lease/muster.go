@@ -44,7 +44,7 @@ func (k *Keeper) Silent() (keys []wire.Key) {
 
 func (k *Keeper) mustering() bool { return k.muster.wanted && k.cfg.Restored && !k.facts.Recovered }
 
-func (k *Keeper) noteMustered(from wire.Key, s Standing) {
+func (k *Keeper) noteMustered(from wire.Key, s Frontier) {
 	if s.Digest == unsure {
 		s.Digest = wire.Hash{}
 	}

@@ -118,7 +118,7 @@ func TestALiarEndsNoAccessForGood(t *testing.T) {
 	w.Run(time.Minute)
 	c, now := &d.keeper.calendar, d.now().Boot
 	for site, ahead := range []time.Duration{0, 3 * day, 3 * day} {
-		c.granted(word{voucher: w.gateway(1 + site).key, made: now, standing: Standing{Date: c.agreed.date(now + ahead)}}, now, 3)
+		c.granted(word{voucher: w.gateway(1 + site).key, made: now, frontier: Frontier{Date: c.agreed.date(now + ahead)}}, now, 3)
 	}
 	d.step()
 	if w.Run(time.Minute); !d.refusesLocum() {

@@ -36,7 +36,7 @@ type relay struct {
 	// turn is how far down the vouchers a search beyond the list has got.
 	turn int
 	// engaged holds when each voucher last showed that it has a flight's request.
-	engaged tally
+	engaged latest
 	// flown holds the roots of the last few flights, newest first.
 	flown [4]Nonce
 }
@@ -307,7 +307,7 @@ func (k *Keeper) relayReplied(f *flight, from wire.Key, r *Reply) error {
 		k.relay.canvass.granted(k.now.Boot, from)
 		k.lent(from)
 	}
-	if k.facts.holds(r.Grant.Standing) {
+	if k.facts.holds(r.Grant.Frontier) {
 		k.passOn(f, r)
 		return nil
 	}
@@ -328,12 +328,12 @@ func (k *Keeper) pathRoom() int {
 	return maxPath - maxDepth
 }
 
-// releaseEarly passes on the grants whose standing the device has come to hold.
+// releaseEarly passes on the grants whose frontier the device has come to hold.
 func (k *Keeper) releaseEarly() {
 	for _, f := range k.relay.flights() {
 		f.served = keep(f.served, k.facts.counts)
 		for _, voucher := range slices.SortedFunc(maps.Keys(f.early), wire.Key.Compare) {
-			if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Standing) {
+			if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Frontier) {
 				k.passOn(f, r)
 			}
 		}
@@ -345,7 +345,7 @@ func (k *Keeper) passOn(f *flight, r *Reply) {
 	voucher := r.Grant.Voucher
 	delete(f.early, voucher)
 	young := r.Grant.Age == 0 || !f.request.Fresh && r.Grant.Age <= k.facts.usualAge()
-	if young && !k.facts.outdated(r.Grant.Standing) {
+	if young && !k.facts.outdated(r.Grant.Frontier) {
 		f.served = append(f.served, voucher)
 	} else if slices.Contains(f.passed, voucher) {
 		return

@@ -21,7 +21,7 @@ type settler struct {
 	settled  time.Duration // when settling gives up
 	slept    time.Duration
 	// witnesses holds the other vouchers that have answered since.
-	witnesses tally
+	witnesses latest
 }
 
 // woke returns the time of the last start or wake.
@@ -29,7 +29,7 @@ func (s *settler) woke() time.Duration { return s.settled - Settle }
 
 func (k *Keeper) settle() {
 	h := &k.holder
-	h.settler = settler{settling: true, settled: k.now.Boot + Settle, slept: k.now.Slept, witnesses: tally{}}
+	h.settler = settler{settling: true, settled: k.now.Boot + Settle, slept: k.now.Slept, witnesses: latest{}}
 	h.renewAt(k.now.Boot)
 	if k.facts.Roster.Authority().Q() == 1 && k.facts.Roster.Len() > 1 {
 		k.granter.heldTill = k.now.Boot + soleWait
@@ -44,7 +44,7 @@ func (k *Keeper) Online(now clock.Time) {
 	}
 }
 
-// witness notes an answer or a grant whose standing the device holds.
+// witness notes an answer or a grant whose frontier the device holds.
 func (k *Keeper) witness(w word) {
 	if h := &k.holder; h.settling && w.voucher != k.self && w.made >= h.woke() {
 		h.witnesses.raise(w.voucher, w.made)

@@ -78,12 +78,12 @@ func (k *Keeper) siteRelays() []wire.Key {
 	gateways := keep(around.Sources, func(v wire.Key) bool {
 		return k.facts.counts(v) && (around.isNearby(v) || k.shares(v))
 	})
-	standbys := keep(common(k.facts.Roster.Authority().Vouchers, around.Nearby), func(v wire.Key) bool { return !k.facts.Barred(v) && k.shares(v) })
+	nearVouchers := keep(common(k.facts.Roster.Authority().Vouchers, around.Nearby), func(v wire.Key) bool { return !k.facts.Barred(v) && k.shares(v) })
 	if last := k.holder.bringer; k.holder.failures() > 1 && around.isNearby(last) && k.plain(last) && last != k.self {
-		standbys = union(standbys, []wire.Key{last})
+		nearVouchers = union(nearVouchers, []wire.Key{last})
 	}
 	if k.facts.counts(k.self) {
-		return union([]wire.Key{k.self}, gateways, standbys)
+		return union([]wire.Key{k.self}, gateways, nearVouchers)
 	}
 	var self []wire.Key
 	if len(k.uplinks(&around)) > 0 {
@@ -103,7 +103,7 @@ func (k *Keeper) siteRelays() []wire.Key {
 	if len(around.Borders) > 0 {
 		borders = lowest(around.Borders)
 	}
-	return union(gateways, borders, lowest(around.Nearby), self, standbys)
+	return union(gateways, borders, lowest(around.Nearby), self, nearVouchers)
 }
 
 // uplinks returns the sources that are hubs, or at any rate vouchers beyond the LAN.

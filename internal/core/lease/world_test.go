@@ -237,7 +237,7 @@ func (d *device) facts() Facts {
 	orders := maps.Clone(d.orders)
 	return Facts{
 		Roster: d.w.org.Head.Roster, Signed: d.w.signed, Recovered: true, Barred: func(k wire.Key) bool { return orders[k] },
-		Standing: NewStanding(0, d.w.org.Scope.Log, slices.Collect(maps.Keys(orders))),
+		Frontier: NewFrontier(0, d.w.org.Scope.Log, slices.Collect(maps.Keys(orders))),
 	}
 }
 
@@ -303,7 +303,7 @@ func (d *device) receive(from *device, m Message) {
 		_ = d.keeper.Receive(d.now(), from.key, m) // replays are refused
 		d.step()
 	case m.Ask != nil:
-		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Standing: d.lie()}})
+		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Frontier: d.lie()}})
 	case m.Request != nil && d.stalling:
 		d.Send(from.key, Message{Wait: &m.Request.Nonce})
 	case m.Request != nil:

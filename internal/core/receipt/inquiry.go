@@ -86,7 +86,7 @@ func (c *Service) Inquire(now time.Duration, barred wire.Key) Report {
 			q.signed[self], q.came[self] = s, now
 		}
 	}
-	r := c.facts.Tally(q.signed)
+	r := c.facts.Report(q.signed)
 	for device, s := range q.signed {
 		if c.facts.Barred(device) {
 			r.Former = append(r.Former, s)
@@ -123,8 +123,8 @@ func (q *inquiry) heldBy(voucher wire.Key) (at time.Duration, told bool) {
 	return at, told
 }
 
-// Tally sorts the members by whether they are among the signers of some verified receipts.
-func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
+// Report sorts the members by whether they are among the signers of some verified receipts.
+func (f Facts) Report(verified map[wire.Key]Signed) (r Report) {
 	// A member that has signed may be far from its site. A voucher stays there, and tells its LAN.
 	vouched, silent, lacking := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for m := range f.Roster.Scan() {

@@ -163,7 +163,7 @@ func TestASiteIsSilentUntilADeviceThatStaysThereHasSigned(t *testing.T) {
 	for _, name := range []string{"clinic-1-gateway", "clinic-2-gateway", "clinic-3-device-2", "home-1"} {
 		signed[m.Key(name)] = Signed{}
 	}
-	if got := m.facts().Tally(signed).Unheard; !slices.Equal(got, []string{"clinic-3", "homes"}) {
+	if got := m.facts().Report(signed).Unheard; !slices.Equal(got, []string{"clinic-3", "homes"}) {
 		t.Errorf("the silent sites are %v", got)
 	}
 }

@@ -70,7 +70,7 @@ type Facts struct {
 	Neighbours int
 	// PassedOver holds the sets of vouchers that reseats have replaced.
 	PassedOver []*roster.Authority
-	// Excused holds the members that Tally does not count as missing.
+	// Excused holds the members that Report does not count as missing.
 	Excused map[wire.Key]bool
 }
 

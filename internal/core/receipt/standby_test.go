@@ -15,7 +15,7 @@ func TestASiteWhoseStandbyHasSignedIsHeard(t *testing.T) {
 	pairing := &roster.Pairing{Gateway: gateway, Shared: []netip.Addr{lan[0].Addr().Next()}}
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, AddRoutes: lan}}}))
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: standby, AddRoutes: lan, Standby: pairing}}}))
-	r := Facts{Roster: org.Head.Roster, Barred: org.Ledger().Barred}.Tally(map[wire.Key]Signed{standby: {Key: standby}})
+	r := Facts{Roster: org.Head.Roster, Barred: org.Ledger().Barred}.Report(map[wire.Key]Signed{standby: {Key: standby}})
 	if len(r.Unheard) > 0 || len(r.Missing) != 2 {
 		t.Errorf("%v are unheard, and %v missing", r.Unheard, r.Missing)
 	}

@@ -94,7 +94,7 @@ func (c Certificate) ValidUnder(judges *Judges) bool {
 func (c Certificate) refusal(judges *Judges) error {
 	sigs, newest := SignaturesIn(c), c.Under()
 	switch {
-	case newest != nil && !newest.metBy(approvalsIn(Standing(sigs))):
+	case newest != nil && !newest.metBy(approvalsIn(Concurring(sigs))):
 		return fmt.Errorf("%w: a removal needs %d signatures that count together", wire.ErrUnderSigned, newest.K)
 	case newest != nil && newest.Position > judges.Present().Position:
 		return fmt.Errorf("%w: this removal is by the admins of entry %d, and this device knows too few of them", ErrMissing, newest.Position)
@@ -126,7 +126,7 @@ func Certify(orders []Order, judges *Judges, bases ...*Authority) Certificate {
 		// An admin who invents both an authority and a withdrawal could spoil the first two tries.
 		known := lists.Filter(all, func(s Signature) bool { return s.Unnamed() || s.Under.Position < base.Position || s.Under.Equal(base) })
 		for _, pool := range [][]Signature{deciding, all, known} {
-			if chosen := selected(Standing(selected(pool, judges, base)), judges, base); chosen != nil {
+			if chosen := selected(Concurring(selected(pool, judges, base)), judges, base); chosen != nil {
 				return withOneReason(Keeping(orders, func(s Signature) bool { return takeOut(&chosen, s) }))
 			}
 		}
@@ -165,7 +165,7 @@ func withOneReason(c Certificate) Certificate {
 // AsCertificate returns the certificate in the order that an entry's votes make. It is nil
 // in format 3, and for an entry that a reseat adopted while it was short of votes.
 func (o Order) AsCertificate() Certificate {
-	if o.Sigs = Standing(o.Sigs); !slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Named() && s.Under.K <= len(o.Sigs) }) {
+	if o.Sigs = Concurring(o.Sigs); !slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Named() && s.Under.K <= len(o.Sigs) }) {
 		return nil
 	}
 	return Certificate{o}

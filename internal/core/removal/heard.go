@@ -78,12 +78,12 @@ func (s Signature) Alone() Signature {
 	return s
 }
 
-// maxTrials bounds the search in Standing. It takes many lying admins to reach it.
+// maxTrials bounds the search in Concurring. It takes many lying admins to reach it.
 const maxTrials = 1 << 12
 
-// Standing returns the most of some signatures that count together: each by another admin, and none of them
+// Concurring returns the most of some signatures that count together: each by another admin, and none of them
 // one that another says was withdrawn. So an admin who lies about what it has heard spoils only its own.
-func Standing(sigs []Signature) []Signature {
+func Concurring(sigs []Signature) []Signature {
 	versions := map[wire.Key]int{}
 	var rest []Signature
 	best := slices.Grow([]Signature(nil), min(len(sigs), MaxSignatures))

@@ -12,12 +12,12 @@ import (
 // noticeFork compares the head that a voucher states with the entry that this device has accepted there.
 // Of two devices that differ, the one with the longer log can tell. Other members' words could be a thief's.
 func (v *vouching) noticeFork(from wire.Key, m *lease.Message) {
-	var theirs lease.Standing
+	var theirs lease.Frontier
 	switch {
 	case m.Answer != nil:
-		theirs = m.Answer.Standing
+		theirs = m.Answer.Frontier
 	case m.Reply != nil && m.Reply.Grant.Voucher == from:
-		theirs = m.Reply.Grant.Standing
+		theirs = m.Reply.Grant.Frontier
 	}
 	l := v.r.ledger
 	if theirs.Head == l.Head().Hash {

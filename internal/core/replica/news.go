@@ -251,19 +251,19 @@ func (r *Replica) refreshMembers() {
 	r.provisional, r.passedOver = setOf(provisional), setOf(passedOver)
 }
 
-// standing is the view without what r.v adds to it.
-func (r *Replica) standing() view.View {
+// baseView is the view without what r.v adds to it.
+func (r *Replica) baseView() view.View {
 	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Suspended: r.suspended, Provisional: r.provisional, PassedOver: r.passedOver}
 }
 
 func (r *Replica) isBarred(key wire.Key) bool {
-	v := r.standing()
+	v := r.baseView()
 	return v.IsBarred(key)
 }
 
 // known reports whether key may have the log: a member, or a voucher under a saved reseat.
 func (r *Replica) known(key wire.Key) bool {
-	v := r.standing()
+	v := r.baseView()
 	return v.Known(key)
 }
 

@@ -204,7 +204,7 @@ func (r *Replica) Drain() Effects {
 }
 
 func (r *Replica) view() *view.View {
-	v := new(r.standing())
+	v := new(r.baseView())
 	v.Frozen, v.Attended = r.ledger.Frozen(), r.attended
 	if !r.ledger.Empty() {
 		head := r.ledger.Head()

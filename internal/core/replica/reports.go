@@ -53,7 +53,7 @@ func (h reportHost) Dismissed(e reports.Entry) {
 	event := view.Event{Kind: view.Dismissed, ID: claim.ID().Short(), Device: r.Label(claim.Device), Key: claim.Device}
 	admin, _ := h.r.v.reportFacts().Dismisser(&e, e.Dismissal.Admin)
 	event.Detail = fmt.Sprintf("%s dismissed the report on %s as a false alarm", admin.Name, event.Device)
-	if left := account.Now(h.r.ledger, claim.Device).Standing(); left != "" {
+	if left := account.Now(h.r.ledger, claim.Device).StillSigned(); left != "" {
 		event.Detail += ", but " + left
 	}
 	h.r.emit(event)

@@ -98,7 +98,7 @@ func (v *vouching) refresh() error {
 		return nil
 	}
 	facts := lease.Facts{
-		Roster: l.Roster(), Standing: lease.NewStanding(v.r.position(), l.Head().Hash, unlogged),
+		Roster: l.Roster(), Frontier: lease.NewFrontier(v.r.position(), l.Head().Hash, unlogged),
 		Barred: l.Barred, Recovered: v.recovered, Stuck: stuck, Seated: l.Seated(), Signed: l.Head().SignedAt(),
 	}
 	if v.keeper == nil {

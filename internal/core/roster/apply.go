@@ -70,7 +70,7 @@ type draft struct {
 	// dirty holds the Manifest's parts that commit has to hash.
 	dirty    [Parts]bool
 	problems []error
-	// ends holds what commit has yet to add to the tally of expiries.
+	// ends holds what commit has yet to add to the multiset of expiries.
 	ends map[Expiry]int
 	// change is the place of the change in hand.
 	change int

@@ -19,8 +19,8 @@ type indexes struct {
 
 	routers  []*Member         // the members with routes, sorted by key
 	pairs    map[wire.Key]pair // by gateway
-	homes    [buckets]tally[string]
-	expiries tally[Expiry]
+	homes    [buckets]multiset[string]
+	expiries multiset[Expiry]
 }
 
 // A lookup leads from a value, such as a name, to the few members that may have it, in four bytes for each member.
@@ -130,25 +130,25 @@ func settle[T cmp.Ordered](list []T) {
 	}
 }
 
-// A tally counts values. It is sorted, and never changed in place.
-type tally[T cmp.Ordered] []counted[T]
+// A multiset counts values. It is sorted, and never changed in place.
+type multiset[T cmp.Ordered] []counted[T]
 
 type counted[T any] struct {
 	value T
 	count int
 }
 
-func (t tally[T]) plus(value T, n int) tally[T] {
+func (t multiset[T]) plus(value T, n int) multiset[T] {
 	i, found := slices.BinarySearchFunc(t, value, func(c counted[T], v T) int { return cmp.Compare(c.value, v) })
 	rest := t[i:]
 	if found {
 		n, rest = n+t[i].count, rest[1:]
 	}
-	return slices.Concat(t[:i], tally[T]{{value, n}}[:min(n, 1)], rest)
+	return slices.Concat(t[:i], multiset[T]{{value, n}}[:min(n, 1)], rest)
 }
 
 // plusAll uses up counts.
-func (t tally[T]) plusAll(counts map[T]int) (sum tally[T]) {
+func (t multiset[T]) plusAll(counts map[T]int) (sum multiset[T]) {
 	if len(counts) == 0 {
 		return t
 	}

@@ -99,11 +99,11 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 		s.open(now, v.pollOrder(), 0) // the vote itself is the first question
 		s.remindAt = s.since + patience
 	}
-	s.split = top.Retry >= splitPatience && above(top, locked) && v.tally.split(top, v.cfg.Set)
+	s.split = top.Retry >= splitPatience && above(top, locked) && v.box.split(top, v.cfg.Set)
 	panel := v.panel()
 	collects, next := v.collects(now, panel)
 	if collects {
-		next = min(next, v.poll(now, pollLimit, len(v.others), func(key wire.Key) bool { return !v.tally.has(awaited, key) }))
+		next = min(next, v.poll(now, pollLimit, len(v.others), func(key wire.Key) bool { return !v.box.has(awaited, key) }))
 	}
 	next = min(next, v.remind(now, panel))
 	if now < s.deadline() {

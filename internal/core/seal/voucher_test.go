@@ -230,7 +230,7 @@ func TestRefusals(t *testing.T) {
 func TestAForgedVoteMakesNoQuorum(t *testing.T) {
 	w := newWorld(1, 4, 1, 1)
 	m := motion{chain.Commit, chain.Ballot{Set: w.set.ID, Target: chain.Ref{Position: 1}}}
-	votes := tally{votes: map[motion]map[wire.Key]signature{}, cast: map[wire.Key][]motion{}}
+	votes := ballotBox{votes: map[motion]map[wire.Key]signature{}, cast: map[wire.Key][]motion{}}
 	for _, key := range w.set.Keys[1:w.set.Q] {
 		votes.add(m, key, w.sign(key, m).Sig)
 	}

@@ -35,7 +35,7 @@ func (i Item) Brief() []string {
 	}
 	lines := []string{fmt.Sprintf("add %d devices, which 'qmesh pending %s' lists", len(c.Add), i.ID)}
 	for _, networks := range slices.Sorted(maps.Keys(groups)) {
-		lines = append(lines, fmt.Sprintf("to %s: %s", networks, tally(groups[networks])))
+		lines = append(lines, fmt.Sprintf("to %s: %s", networks, countMembers(groups[networks])))
 	}
 	return append(lines, lists.Filter(i.Details, func(line string) bool {
 		start := strings.SplitAfterN(line, ")", 2)[0]
@@ -46,8 +46,8 @@ func (i Item) Brief() []string {
 // addition starts the line of a new device.
 func addition(name, key string) string { return fmt.Sprintf("add %s (key %s)", name, key) }
 
-// tally counts some devices, and those among them that are phones, have each tag, or have an end date.
-func tally(members []roster.Member) string {
+// countMembers counts some devices, and those among them that are phones, have each tag, or have an end date.
+func countMembers(members []roster.Member) string {
 	kinds := map[string]int{}
 	for _, m := range members {
 		if m.Phone() {

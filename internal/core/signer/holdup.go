@@ -24,7 +24,7 @@ func SignedBy(signed, needs int) string {
 type lack struct{ clause, advice string }
 
 // explainVoters says whose votes an item lacks. Only an admin's own record shows whether it may cast one, so that is not promised.
-func (b *board) explainVoters(item *Item, standing string, best *chain.Node) {
+func (b *board) explainVoters(item *Item, preamble string, best *chain.Node) {
 	var short *chain.Node // the first entry of its line that lacks any
 	if best != nil {
 		line := b.Line(best)
@@ -35,7 +35,7 @@ func (b *board) explainVoters(item *Item, standing string, best *chain.Node) {
 		l = b.lackOf(short)
 		b.lacks[short] = l
 	}
-	item.Holdup = fmt.Sprintf("%s, and %s.", standing, l.clause)
+	item.Holdup = fmt.Sprintf("%s, and %s.", preamble, l.clause)
 	item.Notes = append(item.Notes, item.Holdup, l.advice)
 }
 

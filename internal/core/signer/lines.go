@@ -73,13 +73,13 @@ func (o *outlook) grade(n *chain.Node) []int {
 	// One admin must not lead the others to an entry that they cannot sign. They would leave a losing change behind anyway.
 	denies := len(n.Header.Drops) > 0 && lists.Every(n.Header.Drops, o.losing)
 	lure := n.Header.Opener() && len(n.Votes) == 1 && !o.backs[n] && !denies
-	standing := 2
+	merit := 2
 	if o.hopeless(n) {
-		standing = 0
+		merit = 0
 	} else if lure || o.hides(n) {
-		standing = 1
+		merit = 1
 	}
-	return []int{standing, len(o.reach(n)), int(n.Header.Slot.Term), len(n.IDs)}
+	return []int{merit, len(o.reach(n)), int(n.Header.Slot.Term), len(n.IDs)}
 }
 
 func (o *outlook) compare(a, b *chain.Node) int {

@@ -74,15 +74,15 @@ func (b *board) explainDecided(item *Item, best *chain.Node) {
 	if h := b.held[item.id]; h != nil && best == nil {
 		obstacles = append(lists.Map(b.awaitedBy(h.named), func(addition *held) []*held { return []*held{addition} }), obstacles...)
 	}
-	standing := "This change is approved"
+	preamble := "This change is approved"
 	if item.Seating {
-		standing = "This finishes a change of admins that a quorum has approved"
+		preamble = "This finishes a change of admins that a quorum has approved"
 	}
 	if len(obstacles) == 0 {
-		b.explainVoters(item, standing, best)
+		b.explainVoters(item, preamble, best)
 		return
 	}
-	item.Holdup = fmt.Sprintf("%s, and %s.", standing, b.obstacle(obstacles[0], best).holdup(a.K))
+	item.Holdup = fmt.Sprintf("%s, and %s.", preamble, b.obstacle(obstacles[0], best).holdup(a.K))
 	item.say("%s", item.Holdup)
 	var ids []string
 	for _, proposals := range obstacles[:min(len(obstacles), shownObstacles)] {

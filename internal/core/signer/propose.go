@@ -100,7 +100,7 @@ func (s *Session) cargo() []*named {
 	base := s.Base()
 	all := s.due(base)
 	changes := s.allowed(lists.Filter(all, func(c *named) bool {
-		asked := !s.standing(c) || slices.Contains(s.repeated, c.public)
+		asked := !s.onlyFromBefore(c) || slices.Contains(s.repeated, c.public)
 		return asked || s.inTheWay(s.held[c.id]) && !s.rules.Abandons(c.Change, c.id)
 	}))
 	if len(changes) == 0 || lacksADevice(base, changes...) {

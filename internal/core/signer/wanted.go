@@ -31,8 +31,8 @@ func (b *board) settled(c *named) bool {
 	return b.IsSaved(c.id) || b.Decided(c.id) || c.removal && lists.Every(c.Remove, b.Ledger.Barred)
 }
 
-// standing reports whether only an approval from before makes this admin want a change.
-func (s *Session) standing(c *named) bool {
+// onlyFromBefore reports whether only an approval from before makes this admin want a change.
+func (s *Session) onlyFromBefore(c *named) bool {
 	return !s.settled(c) && !s.asks(c.public) && s.rules.Allowed(c.Change, c.id)
 }
 
@@ -100,7 +100,7 @@ func (b *board) removalOf(keys []wire.Key) *named {
 
 // due is wanted, less what is shelved or withheld, or awaits a device.
 func (s *Session) due(after *chain.Node) []*named {
-	ready := func(c *named) bool { return !s.withholds(c) && (!s.standing(c) || !s.shelved(c)) }
+	ready := func(c *named) bool { return !s.withholds(c) && (!s.onlyFromBefore(c) || !s.shelved(c)) }
 	return s.withTheirDevices(s.allowed(lists.Filter(s.wanted(after), ready)))
 }
 

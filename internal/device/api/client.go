@@ -35,7 +35,7 @@ var _ Service = (*Client)(nil)
 func Dial(dir string) (*Client, error) {
 	const tries = 20 // a daemon that had no room for its socket makes it within a second of there being some
 	conn, err := dial(context.Background(), dir)
-	for try := 0; errors.Is(err, ErrNotRunning) && receivesGuests(dir); try++ {
+	for try := 0; errors.Is(err, ErrNotRunning) && receivesUsers(dir); try++ {
 		if try == tries {
 			return nil, ErrNoSocket
 		}

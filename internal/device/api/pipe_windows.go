@@ -30,7 +30,7 @@ type pipe struct{ name, access string }
 
 var (
 	commandPipe = pipe{pipePrefix + "commands", "O:BAD:P(A;;GA;;;SY)(A;;GA;;;BA)"}
-	guestPipe   = pipe{pipePrefix + "guests", fmt.Sprintf("%s(A;;%#x;;;AU)", commandPipe.access, callerAccess)}
+	userPipe    = pipe{pipePrefix + "guests", fmt.Sprintf("%s(A;;%#x;;;AU)", commandPipe.access, callerAccess)}
 )
 
 func (p pipe) listen() (net.Listener, error) {
@@ -68,19 +68,19 @@ func dial(ctx context.Context, dir string) (net.Conn, error) {
 	return dialSocket(ctx, dir)
 }
 
-// ListenForGuests opens the pipe that any user of this machine can reach. Only the service has one.
-func ListenForGuests(dir string) (net.Listener, error) {
+// ListenForUsers opens the pipe that any user of this machine can reach. Only the service has one.
+func ListenForUsers(dir string) (net.Listener, error) {
 	if !store.IsServiceDir(dir) {
 		return nil, errors.ErrUnsupported
 	}
-	return guestPipe.listen()
+	return userPipe.listen()
 }
 
-func dialAsGuest(ctx context.Context, dir string) (net.Conn, error) {
+func dialAsUser(ctx context.Context, dir string) (net.Conn, error) {
 	if !store.IsServiceDir(dir) {
 		return nil, fs.ErrPermission
 	}
-	conn, err := guestPipe.dial(ctx)
+	conn, err := userPipe.dial(ctx)
 	if errors.Is(err, ErrNotRunning) {
 		return nil, errNoReception
 	}

@@ -13,7 +13,7 @@ func TestAPipeKnowsWhoCalls(t *testing.T) {
 	if !windows.GetCurrentProcessToken().IsElevated() {
 		t.Skip("needs an administrator")
 	}
-	p := pipe{pipePrefix + rand.Text(), guestPipe.access}
+	p := pipe{pipePrefix + rand.Text(), userPipe.access}
 	if _, err := p.dial(t.Context()); !errors.Is(err, ErrNotRunning) {
 		t.Fatalf("with no server: %v", err)
 	}

@@ -34,7 +34,7 @@ type Status struct {
 	Address  netip.Addr `json:"address"`
 	Networks []string   `json:"networks"`
 	// Request is set while the daemon of a device that has joined with a code waits to be added.
-	Request *enrol.Standing `json:"request,omitempty"`
+	Request *enrol.Progress `json:"request,omitempty"`
 
 	// Position and Head are the accepted entry.
 	Position uint64    `json:"position"`

@@ -52,7 +52,7 @@ func (d *Daemon) reportRival(ctx context.Context, member wire.Key, rival enrol.S
 }
 
 func (d *Daemon) describeEnrolment(s *api.Status) {
-	if s.Request = d.enrolment.Standing(); s.Request != nil && s.Request.Warning() != "" {
+	if s.Request = d.enrolment.Progress(); s.Request != nil && s.Request.Warning() != "" {
 		s.Warnings = append(s.Warnings, s.Request.Warning())
 	}
 	if err := d.enrolment.Trouble(); err != nil {
@@ -162,10 +162,10 @@ func JoinWithCode(dir, invitation, name string, endpoints []string, text string)
 }
 
 // LeaveSlip tries until ctx ends to leave the slip of a device with no daemon at the hubs. The device may then be switched off.
-func LeaveSlip(ctx context.Context, dir string) (enrol.Standing, error) {
+func LeaveSlip(ctx context.Context, dir string) (enrol.Progress, error) {
 	id, err := store.LoadIdentity(dir)
 	if err != nil {
-		return enrol.Standing{}, err
+		return enrol.Progress{}, err
 	}
 	stranger := &view.View{Self: id.Key().Public(), Roster: roster.Empty()}
 	config := transport.Config{Key: id.Key(), Log: id.Invitation.Log, Hints: contactHints(id.Invitation), View: func() *view.View { return stranger }, Small: true}
@@ -174,7 +174,7 @@ func LeaveSlip(ctx context.Context, dir string) (enrol.Standing, error) {
 	}
 	mux, err := transport.Open(config)
 	if err != nil {
-		return enrol.Standing{}, err
+		return enrol.Progress{}, err
 	}
 	node := enrol.Start(enrol.Config{Scope: wire.Scope{Log: id.Invitation.Log}, Dir: dir, Port: mux, View: config.View, Contacts: contactKeys(id.Invitation)})
 	return node.Await(ctx), errors.Join(node.Close(), mux.Close())

@@ -53,7 +53,7 @@ func (d *Daemon) goOnline() error {
 	if err := d.receiveCommands(); err != nil {
 		return err
 	}
-	d.receiveGuests()
+	d.receiveUsers()
 	go d.attend()
 	go d.watchFleet()
 	go d.canvass.Run(d.done)

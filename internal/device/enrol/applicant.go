@@ -21,8 +21,8 @@ const (
 	glance = 2 * time.Second
 )
 
-// A Standing is what the hubs last said of this device's slip. It is only their word.
-type Standing struct {
+// A Progress is what the hubs last said of this device's slip. It is only their word.
+type Progress struct {
 	// Held counts the hubs that hold it, of the Hubs in the invitation, and Unknown those that do not know its code.
 	Held    int `json:"held"`
 	Hubs    int `json:"hubs"`
@@ -32,7 +32,7 @@ type Standing struct {
 }
 
 // Warning says what keeps the device from being added, if anything does but the admins or the network.
-func (s *Standing) Warning() string {
+func (s *Progress) Warning() string {
 	switch {
 	case s.Contested:
 		return "another key has used this device's code, so the admins' tools add neither; tell an admin, and join again with a new code"
@@ -68,14 +68,14 @@ func (a *applicant) receive(sender wire.Key, r *receipt) {
 	wait.Signal(a.heard)
 }
 
-// standing is nil if the device has no slip.
-func (a *applicant) standing() *Standing {
+// progress is nil if the device has no slip.
+func (a *applicant) progress() *Progress {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.slip == nil {
 		return nil
 	}
-	s := &Standing{Hubs: len(a.cfg.Contacts)}
+	s := &Progress{Hubs: len(a.cfg.Contacts)}
 	for _, v := range a.verdicts {
 		if s.Contested = s.Contested || v == contested; v == unknown {
 			s.Unknown++
@@ -117,7 +117,7 @@ func (a *applicant) deposit() {
 	}
 }
 
-func (s *Standing) longestPause() time.Duration {
+func (s *Progress) longestPause() time.Duration {
 	switch s.Held {
 	case 0:
 		return whileNone
@@ -141,7 +141,7 @@ func (a *applicant) run() {
 			pause = 0
 		}
 		nap := glance
-		if s := a.standing(); s != nil {
+		if s := a.progress(); s != nil {
 			due := func() time.Duration { return time.Duration(spread*float64(pause)) - time.Since(sent) }
 			if pause = min(pause, s.longestPause()); due() <= 0 {
 				a.deposit()
@@ -155,16 +155,16 @@ func (a *applicant) run() {
 	}
 }
 
-// Standing returns nil unless this device waits under a code.
-func (n *Node) Standing() *Standing {
+// Progress returns nil unless this device waits under a code.
+func (n *Node) Progress() *Progress {
 	if !n.applicant.waiting() {
 		return nil
 	}
-	return n.applicant.standing()
+	return n.applicant.progress()
 }
 
-// Await returns the standing once every hub has spoken, or soon after the first has, or when ctx ends.
-func (n *Node) Await(ctx context.Context) (s Standing) {
+// Await returns the progress once every hub has spoken, or soon after the first has, or when ctx ends.
+func (n *Node) Await(ctx context.Context) (s Progress) {
 	const grace = 3 * firstPause // in which the others are asked through that one
 	var rest <-chan time.Time
 	for {
@@ -175,7 +175,7 @@ func (n *Node) Await(ctx context.Context) (s Standing) {
 			return s
 		case <-n.applicant.heard:
 		}
-		if s = *n.applicant.standing(); s.Held+s.Unknown == s.Hubs {
+		if s = *n.applicant.progress(); s.Held+s.Unknown == s.Hubs {
 			return s
 		}
 		if rest == nil {

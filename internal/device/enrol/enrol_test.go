@@ -140,7 +140,7 @@ func TestAHubConfirmsOnlyWhatIsOnItsDisk(t *testing.T) {
 		d := w.join(codes[0])
 		d.start()
 		time.Sleep(time.Minute)
-		if s := d.node.Standing(); s.Held != 3 || hub.node.Trouble() == nil {
+		if s := d.node.Progress(); s.Held != 3 || hub.node.Trouble() == nil {
 			t.Errorf("%+v, and the hub says %v", s, hub.node.Trouble())
 		}
 		if roll := w.admin.node.Issue(t.Context(), w.hubKeys(), tickets, time.Now().Add(Lifetime)); len(roll.Failed) != 1 {
@@ -151,8 +151,8 @@ func TestAHubConfirmsOnlyWhatIsOnItsDisk(t *testing.T) {
 		}
 		time.Sleep(2 * whileSome)
 		s, err := openShelf(hub.shelfName())
-		if err != nil || len(s.box.slips) != 1 || d.node.Standing().Held != 4 || hub.node.Trouble() != nil {
-			t.Errorf("once the disk is back: %+v, %v", d.node.Standing(), err)
+		if err != nil || len(s.box.slips) != 1 || d.node.Progress().Held != 4 || hub.node.Trouble() != nil {
+			t.Errorf("once the disk is back: %+v, %v", d.node.Progress(), err)
 		}
 	})
 }

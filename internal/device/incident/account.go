@@ -188,13 +188,13 @@ func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.
 			signed[s.Key] = s
 		}
 	}
-	tally := receipt.Facts{Roster: l.Roster(), Barred: l.Barred, Excused: trace.Joined}.Tally(signed)
-	for _, s := range tally.Receipts {
+	report := receipt.Facts{Roster: l.Roster(), Barred: l.Barred, Excused: trace.Joined}.Report(signed)
+	for _, s := range report.Receipts {
 		m, _ := l.Roster().Member(s.Key)
 		a.Receipts = append(a.Receipts, newReceipt(m.Name, m.Networks[0], s))
 	}
 	lists.Sort(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
-	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
+	a.Missing, a.Complete = append([]string{}, report.Missing...), len(report.Missing) == 0
 }
 
 func (a *Account) readFormerReceipts(r *roster.Roster, trace Trace, receipts []receipt.Signed) {

@@ -153,8 +153,8 @@ func (d *delivery) deliver() {
 // admit asks the gate about each of a peer's packets, or each train of them.
 func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 	v, peer := t.cfg.View(), s.PeerKey()
-	tally := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
-	pass, local := &tally.Pass, bufs[:0]
+	flows := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
+	pass, local := &flows.Pass, bufs[:0]
 	origin := func(from *roster.Member, _ netip.Prefix) bool { return from != nil && from.Key == peer }
 	var last policy.Verdict
 	var cleared clearance
@@ -169,7 +169,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 				continue
 			}
 			t.counts.drop(verdict.Refusal, 1)
-			tally.Refused(peer, &verdict, len(packet))
+			flows.Refused(peer, &verdict, len(packet))
 			if verdict.Refusal == policy.ErrLapsed {
 				s.Decline(packet)
 			} else if t.mayReset(verdict) {
@@ -181,7 +181,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 		if verdict.To == nil && (packet[9] == policy.TCP || !verdict.From.Phone()) { // loopedByPhone reads a datagram's payload
 			n, size = policy.Train(bufs[i:], ippacket.Headroom)
 		}
-		tally.Passed(&verdict, n, size)
+		flows.Passed(&verdict, n, size)
 		if verdict != last {
 			t.write(local, cleared)
 			last, cleared, local = verdict, clearanceOf(packet), local[:0]
@@ -202,7 +202,7 @@ func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
 			local = append(local, bufs[i:i+n]...)
 		}
 	}
-	tally.End()
+	flows.End()
 	t.write(local, cleared)
 }
 

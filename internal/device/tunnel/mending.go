@@ -157,7 +157,7 @@ func (m *mender) wake() {
 
 func (m *mender) step(now time.Duration) {
 	step := m.receiver.Step(now)
-	m.t.counts.addRepairs(step.Tally)
+	m.t.counts.addRepairs(step.Counts)
 	m.wantsSealed.Store(m.receiver.WantsSealed())
 	m.loss.Store(uint32(m.receiver.Loss() * 1e6))
 	if step.Request {

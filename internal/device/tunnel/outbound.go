@@ -113,9 +113,9 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 		origin = session.CheckedBefore
 	}
 	v, now := t.cfg.View(), t.sessions.Uptime()
-	tally := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
-	pass := &tally.Pass
-	defer tally.End()
+	flows := t.visits.Begin(t.filter.Gate.Begin(v, t.cfg.Clock.Now()))
+	pass := &flows.Pass
+	defer flows.End()
 	var last policy.Verdict
 	var tos packet.TOS
 	var p *session.Peer
@@ -166,7 +166,7 @@ func (d *departure) judge(bufs [][]byte, staged []session.Staged, mayWait bool) 
 				n, size = policy.Train(bufs[i:], ippacket.Headroom)
 			}
 			if verdict.From == nil { // or else it was counted on its way in
-				tally.Passed(&verdict, n, size)
+				flows.Passed(&verdict, n, size)
 			}
 			d.pass(pass, &verdict, bufs[i:i+n])
 		case staged != nil:

@@ -25,7 +25,7 @@ type Stats struct {
 	// The IP packets that passed the gate.
 	RxPackets, TxPackets, RxBytes, TxBytes uint64
 	// Repairs counts the messages of the far peers that send bulk data here. Repeated and Parity count what this device sent for their like.
-	Repairs          repair.Tally
+	Repairs          repair.Counts
 	Repeated, Parity uint64
 	// Drops counts packets by the reason for refusing them.
 	Drops map[string]uint64
@@ -45,14 +45,14 @@ func (t *traffic) add(bufs [][]byte) {
 
 type counters struct {
 	rx, tx traffic
-	// The first three are a repair.Tally.
+	// The first three are a repair.Counts.
 	expected, lost, repaired, repeated, parity atomic.Uint64
 
 	mu    sync.Mutex
 	drops map[string]uint64
 }
 
-func (c *counters) addRepairs(t repair.Tally) {
+func (c *counters) addRepairs(t repair.Counts) {
 	c.expected.Add(t.Sent)
 	c.lost.Add(t.Lost)
 	c.repaired.Add(t.Repaired)
@@ -76,7 +76,7 @@ func (t *Tunnel) Stats() Stats {
 	s := Stats{
 		RxPackets: c.rx.packets.Load(), RxBytes: c.rx.bytes.Load(),
 		TxPackets: c.tx.packets.Load(), TxBytes: c.tx.bytes.Load(),
-		Repairs: repair.Tally{Sent: c.expected.Load(), Lost: c.lost.Load(), Repaired: c.repaired.Load()}, Repeated: c.repeated.Load(), Parity: c.parity.Load(),
+		Repairs: repair.Counts{Sent: c.expected.Load(), Lost: c.lost.Load(), Repaired: c.repaired.Load()}, Repeated: c.repeated.Load(), Parity: c.parity.Load(),
 	}
 	s.Peers, s.Handshakes = t.sessions.Count()
 	c.mu.Lock()

@@ -15,16 +15,16 @@ func TestAnInvitedPeerIsLinkedForAWhile(t *testing.T) {
 		time.Sleep(time.Minute)
 		inviter := l.hosts[1]
 		linked := func(h *host) bool { return slices.Contains(inviter.Peers(), h.key) }
-		guest := l.hosts[slices.IndexFunc(l.hosts, func(h *host) bool { return h != inviter && !linked(h) })]
+		invited := l.hosts[slices.IndexFunc(l.hosts, func(h *host) bool { return h != inviter && !linked(h) })]
 
-		inviter.Invite(guest.key)
+		inviter.Invite(invited.key)
 		time.Sleep(5 * time.Second)
-		inviter.Send(guest.key, []byte("a message"))
+		inviter.Send(invited.key, []byte("a message"))
 		time.Sleep(timing.Linger - 10*time.Second)
-		if guest.want(t, []byte("a message")); !linked(guest) {
+		if invited.want(t, []byte("a message")); !linked(invited) {
 			t.Error("the link ended early")
 		}
-		if time.Sleep(timing.Linger); linked(guest) {
+		if time.Sleep(timing.Linger); linked(invited) {
 			t.Error("the link outlasts its invitation")
 		}
 	})

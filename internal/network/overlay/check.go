@@ -7,8 +7,8 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/overlay/peers"
-	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -31,7 +31,7 @@ func (n *Node) check(p *peers.Peer) {
 
 func (n *Node) ask(p *peers.Peer, way Way) {
 	// A follower is asked only when its own check is late.
-	if lateFollower := p.Role < peers.Guest && n.peers.Follows(p); p.Owing() || lateFollower {
+	if lateFollower := p.Role < peers.Transient && n.peers.Follows(p); p.Owing() || lateFollower {
 		n.repairer.Resend(p, n.reports.Level(p))
 	}
 	n.peers.Asked(p)
@@ -176,7 +176,7 @@ func (n *Node) takeFlags(p *peers.Peer, m Message) {
 		changed = changed || noGateway != said.NoGateway || older != said.Older
 		said.NoGateway, said.Older = noGateway, older
 	}
-	if troubled := v.Footing != standing.Served || v.Lost; changed || troubled {
+	if troubled := v.Footing != footing.Served || v.Lost; changed || troubled {
 		n.review.Rechoose()
 	}
 }

@@ -13,10 +13,10 @@ import (
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/choice"
 	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/overlay/place"
-	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -48,7 +48,7 @@ func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundi
 // choose has the choice made if it is due, and passes a change of links on to the routes and the replica.
 func (n *Node) choose() {
 	v, at, noGateway := n.judge.Verdict(), n.place, n.place.NoGateway
-	if !n.chooser.Choose(choice.Needs{Lost: v.Lost, Enlisted: v.Alarm == standing.Enlisted, StrandedAt: v.StrandedAt}) {
+	if !n.chooser.Choose(choice.Needs{Lost: v.Lost, Enlisted: v.Alarm == footing.Enlisted, StrandedAt: v.StrandedAt}) {
 		return
 	}
 	if tiersBelow := !at.Voucher && len(at.Members) >= place.TopTier; tiersBelow && at.NoGateway != noGateway {
@@ -110,7 +110,7 @@ func (n *Node) Heard(now time.Duration, key wire.Key) {
 func (n *Node) Invite(now time.Duration, key wire.Key) {
 	n.begin(now)
 	p := n.peers.Get(key)
-	n.chooser.Guests.Visit(p, timing.Linger)
+	n.chooser.Transients.Visit(p, timing.Linger)
 	n.peers.Prompt(p)
 }
 
@@ -132,7 +132,7 @@ func (n *Node) hangUp(p *peers.Peer) {
 func (n *Node) unlink(p *peers.Peer) {
 	n.linker.Unlinking(p)
 	p.SetLink(n.ev.Now, peers.Unlinked)
-	if p.Role >= peers.Guest && !p.Silent() { // it is asked before it is dialled again
+	if p.Role >= peers.Transient && !p.Silent() { // it is asked before it is dialled again
 		n.ask(p, Direct)
 	}
 	n.review.Rechoose()

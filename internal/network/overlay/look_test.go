@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/network/overlay/standing"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/timing"
 )
 
@@ -197,7 +197,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 		t.Errorf("%d pairs of a laptop and a dead hub were tried, want %d", len(last), want)
 	}
 	if i := slices.IndexFunc(w.devices, func(d *device) bool {
-		return !d.off && (d.judge.Verdict().Footing != standing.Served || d.judge.Verdict().Lost)
+		return !d.off && (d.judge.Verdict().Footing != footing.Served || d.judge.Verdict().Lost)
 	}); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
 	}
@@ -628,5 +628,5 @@ func TestNeighboursThatRestartDoNotEndASitesSilence(t *testing.T) {
 // rescues reports whether a device looks for hubs only for the sake of its site.
 func (d *device) rescues() bool {
 	v := d.judge.Verdict()
-	return v.Footing == standing.Served && v.Alarm == standing.Enlisted
+	return v.Footing == footing.Served && v.Alarm == footing.Enlisted
 }

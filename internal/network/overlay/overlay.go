@@ -14,7 +14,7 @@
 //
 //	liveness  when a peer is checked, and when it is given up on
 //	choice    which peers are sources, and which links are made
-//	standing  whether the device is cut off, and which hubs are said to be silent
+//	footing   whether the device is cut off, and which hubs are said to be silent
 //	search    how it looks for the hubs to which it has no link
 //	load      what a hub has room for
 //	orders    who is sent an order, at first and in a repair
@@ -32,6 +32,7 @@ import (
 	"qmesh/internal/network/overlay/choice"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/liveness"
 	"qmesh/internal/network/overlay/load"
@@ -41,7 +42,6 @@ import (
 	"qmesh/internal/network/overlay/place"
 	"qmesh/internal/network/overlay/search"
 	"qmesh/internal/network/overlay/servers"
-	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -82,8 +82,8 @@ type Node struct {
 	liveness *liveness.Monitor
 	chooser  *choice.Chooser
 	linker   *choice.Linker
-	names    *standing.Names
-	judge    *standing.Judge
+	names    *footing.Names
+	judge    *footing.Judge
 	search   *search.Searcher
 	callers  *load.Callers
 	uplink   *load.Uplink
@@ -109,15 +109,15 @@ func New(cfg Config, now time.Duration) *Node {
 	n.reports = load.NewReports(ev, table, list, &at.Site, review, n.uplink)
 	n.chooser = choice.New(ev, table, list, at, review, n.reports)
 	n.linker = choice.NewLinker(ev, table, list, at, n.reports)
-	n.names = standing.NewNames(ev, table, list, at, review)
-	n.judge = standing.NewJudge(ev, table, list, at, review, n.names)
+	n.names = footing.NewNames(ev, table, list, at, review)
+	n.judge = footing.NewJudge(ev, table, list, at, review, n.names)
 	n.search = search.New(ev, table, list, at, n.names, asker)
 	n.held = orders.NewHeld(ev)
 	n.pusher = orders.NewPusher(ev, table, list, at, review, n.held)
-	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Guests)
+	n.repairer = orders.NewRepairer(ev, table, list, n.held, n.uplink, n.chooser.Transients)
 	n.roll = orders.NewRoll(ev, &at.Site, n.held, n.poll)
 	n.liveness = liveness.New(ev, table, list, at, n.repairer, n.reports)
-	n.partners = partners.New(ev, table, list, &at.Site, partners.Needs{Standing: n.judge, Agreed: n.held.Agreed, Poll: n.poll, Offer: n.held.OfferNewest, Bridge: n.chooser.Guests.Bridge})
+	n.partners = partners.New(ev, table, list, &at.Site, partners.Needs{Footing: n.judge, Agreed: n.held.Agreed, Poll: n.poll, Offer: n.held.OfferNewest, Bridge: n.chooser.Transients.Bridge})
 	n.servers = servers.New(ev, table, list, &at.Site, n.held, n.poll)
 	return n
 }
@@ -164,7 +164,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.roll.Call()
 	n.servers.Tend()
 	n.peers.ForgetIdle(n.hubs.Has)
-	enlisted := n.judge.Verdict().Alarm == standing.Enlisted
+	enlisted := n.judge.Verdict().Alarm == footing.Enlisted
 	for _, p := range n.peers.All() {
 		n.tendLink(p, enlisted)
 		n.check(p)

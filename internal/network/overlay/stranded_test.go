@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/network/overlay/standing"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/timing"
 )
 
@@ -57,7 +57,7 @@ func TestALaptopThatIsCutFromEverythingSoonLooksForAHub(t *testing.T) {
 		w.drops = func(from, to *device, _ Send) bool { return from == d || to == d }
 		w.pass(timing.BusyCheck + timing.MinTimeout + d.peers.FarRTT.Timeout() + timing.Prompt)
 		for range 30 {
-			if w.pass(timing.Prompt); d.judge.Verdict().Footing == standing.Served {
+			if w.pass(timing.Prompt); d.judge.Verdict().Footing == footing.Served {
 				t.Fatalf("laptop %d is not looking at %v", laptop, w.Now())
 			}
 		}

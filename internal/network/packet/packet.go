@@ -23,8 +23,8 @@ const (
 	Forwarded = 0x16
 	// FirstRequest is followed by a removal's serial, and the indexes of the pieces that its receiver lacks.
 	FirstRequest = 0x17
-	// FirstTally is followed by how many bytes have been read from the connection that it travels on.
-	FirstTally = 0x18
+	// FirstAck is followed by how many bytes have been read from the connection that it travels on.
+	FirstAck = 0x18
 	// These are followed by the token of a second connection through a proxy.
 	FirstOffer, FirstJoin, FirstLeave = 0x19, 0x1a, 0x1b
 

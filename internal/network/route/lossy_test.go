@@ -8,9 +8,9 @@ import (
 	"qmesh/internal/network/route"
 )
 
-// losesData stands in for d's tunnel through some tallies.
-func (d *device) losesData(of *device, tallies int) {
-	for range tallies {
+// losesData stands in for d's tunnel through some acks.
+func (d *device) losesData(of *device, acks int) {
+	for range acks {
 		d.Lossy(d.w.Now(), of.key)
 		d.flush()
 		for range 10 {

@@ -52,11 +52,11 @@ type stream struct {
 	wrote time.Time
 }
 
-// ownFrameSize is that of the frames which the two ends read themselves: tallies and tokens.
+// ownFrameSize is that of the frames which the two ends read themselves: acks and tokens.
 const ownFrameSize = 1 + 16
 
 func isOwnFrame(data []byte) bool {
-	return len(data) == ownFrameSize && data[0] >= packet.FirstTally && data[0] <= packet.FirstLeave
+	return len(data) == ownFrameSize && data[0] >= packet.FirstAck && data[0] <= packet.FirstLeave
 }
 
 // frames are a few packets, each after its length.
@@ -111,7 +111,7 @@ func (s *stream) next(b []byte) []byte {
 	defer s.mu.Unlock()
 	now := time.Now()
 	limit, open := s.pace.limit(now), s.window.isOpen(now)
-	b = s.window.appendTally(append(b, slices.Concat(s.said[:]...)...), now)
+	b = s.window.appendAck(append(b, slices.Concat(s.said[:]...)...), now)
 	s.said, s.wrote = [3][]byte{}, now
 	for i := range s.lanes {
 		for len(b) < limit && (open || packet.Lane(i) != packet.DataLane) {
@@ -201,7 +201,7 @@ func (s *stream) take(data []byte, deliver func(data []byte, segment int)) (rest
 	return rest, ok
 }
 
-// openWindow sends the first tally.
+// openWindow sends the first ack.
 func (s *stream) openWindow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -209,17 +209,17 @@ func (s *stream) openWindow() {
 }
 
 func (s *stream) takeOwn(kind byte, body []byte) {
-	if kind == packet.FirstTally {
-		s.takeTally(body)
+	if kind == packet.FirstAck {
+		s.takeAck(body)
 	} else if s.onToken != nil {
 		s.onToken(kind, token(body))
 	}
 }
 
-// takeTally ends a bulk connection that is clogged, so that the proxy drops what it holds, and another is dialled.
-func (s *stream) takeTally(tally []byte) {
+// takeAck ends a bulk connection that is clogged, so that the proxy drops what it holds, and another is dialled.
+func (s *stream) takeAck(ack []byte) {
 	s.mu.Lock()
-	clogged := s.window.takeTally(time.Now(), tally)
+	clogged := s.window.takeAck(time.Now(), ack)
 	s.mu.Unlock()
 	if signal(s.ready); clogged && s.owner.Load() != nil {
 		s.end()

@@ -12,8 +12,8 @@ import (
 const (
 	// A window holds what the far end has lately read in windowTime, and at least leastWindow.
 	windowTime, leastWindow = 2 * time.Second, 24 << 10
-	// A tally says how many bytes an end has read in all, and when. One is due for each tallyEvery.
-	tallyEvery = leastWindow / 4
+	// An ack says how many bytes an end has read in all, and when. One is due for each ackEvery.
+	ackEvery = leastWindow / 4
 	// A connection is clogged once it has held clogWindows windows for windowTime, as after its link has collapsed.
 	clogWindows = 4
 	// The two ends' clocks drift apart by less than one part in this many.
@@ -21,21 +21,21 @@ const (
 )
 
 // A window bounds the tunnels' data that is on its way along a stream. A proxy takes megabytes that the link beyond it
-// cannot carry, and every tunnel and handshake would wait behind them. The end that dialled a proxy sends the first tally, and the other answers in kind.
+// cannot carry, and every tunnel and handshake would wait behind them. The end that dialled a proxy sends the first ack, and the other answers in kind.
 type window struct {
-	// inUse is set once this end has sent a tally or had one, heard once it has had one, and owed while one is due.
+	// inUse is set once this end has sent an ack or had one, heard once it has had one, and owed while one is due.
 	inUse, heard, owed bool
-	read, tallied      uint64
+	read, acked        uint64
 	written, arrived   uint64
 	// lately is the sum at latelyAt of the bytes that have arrived, each faded by its age.
 	lately   float64
 	latelyAt time.Time
-	// The last tally was lag slower on its way than the quickest. That took quickest, but for the difference between the clocks.
+	// The last ack was lag slower on its way than the quickest. That took quickest, but for the difference between the clocks.
 	lag, quickest time.Duration
 	opened        time.Time
-	// dueAt is when enough had been written to earn the next tally, or zero.
+	// dueAt is when enough had been written to earn the next ack, or zero.
 	dueAt time.Time
-	// fullSince is the first of the latest tallies that have all left clogWindows on their way, or zero.
+	// fullSince is the first of the latest acks that have all left clogWindows on their way, or zero.
 	fullSince time.Time
 }
 
@@ -44,7 +44,7 @@ func newWindow() window { return window{opened: time.Now()} }
 func (w *window) isOpen(now time.Time) bool { return !w.inUse || w.filled(now) < 1 }
 
 // filled counts the windows that are on their way. It takes it that the far end has read on
-// at the same rate, for as long as its tallies have been held up on the way back.
+// at the same rate, for as long as its acks have been held up on the way back.
 func (w *window) filled(now time.Time) float64 {
 	knownAt := cmp.Or(w.dueAt, now)
 	unknown := w.lag + now.Sub(knownAt)
@@ -52,7 +52,7 @@ func (w *window) filled(now time.Time) float64 {
 }
 
 func (w *window) noteWritten(now time.Time, bytes int) {
-	if w.written += uint64(bytes); w.dueAt.IsZero() && w.written-w.arrived >= tallyEvery {
+	if w.written += uint64(bytes); w.dueAt.IsZero() && w.written-w.arrived >= ackEvery {
 		w.dueAt = now
 	}
 }
@@ -63,22 +63,22 @@ func (w *window) faded(now time.Time) float64 {
 
 func (w *window) noteRead(bytes int) {
 	w.read += uint64(bytes)
-	w.owed = w.owed || w.heard && w.read-w.tallied >= tallyEvery
+	w.owed = w.owed || w.heard && w.read-w.acked >= ackEvery
 }
 
-// appendTally appends a tally's frame, if one is due.
-func (w *window) appendTally(b []byte, now time.Time) []byte {
+// appendAck appends an ack's frame, if one is due.
+func (w *window) appendAck(b []byte, now time.Time) []byte {
 	if !w.owed {
 		return b
 	}
-	w.owed, w.tallied = false, w.read
-	b = binary.BigEndian.AppendUint64(append(b, 0, ownFrameSize, packet.FirstTally), w.read)
+	w.owed, w.acked = false, w.read
+	b = binary.BigEndian.AppendUint64(append(b, 0, ownFrameSize, packet.FirstAck), w.read)
 	return binary.BigEndian.AppendUint64(b, uint64(now.Sub(w.opened)))
 }
 
-func (w *window) takeTally(now time.Time, tally []byte) (clogged bool) {
-	arrived := min(max(binary.BigEndian.Uint64(tally), w.arrived), w.written)
-	took := now.Sub(w.opened) - time.Duration(binary.BigEndian.Uint64(tally[8:]))
+func (w *window) takeAck(now time.Time, ack []byte) (clogged bool) {
+	arrived := min(max(binary.BigEndian.Uint64(ack), w.arrived), w.written)
+	took := now.Sub(w.opened) - time.Duration(binary.BigEndian.Uint64(ack[8:]))
 	if !w.heard {
 		w.inUse, w.heard, w.owed, w.quickest, w.latelyAt = true, true, true, took, now
 	}

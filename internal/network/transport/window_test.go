@@ -29,7 +29,7 @@ func (w *proxiedWay) tick(deliver func(run []byte, segment int)) {
 	w.inFlight = w.inFlight[1:]
 }
 
-// A proxiedLink carries a flow of packets there, and tallies back.
+// A proxiedLink carries a flow of packets there, and acks back.
 type proxiedLink struct {
 	t           *testing.T
 	there, back *proxiedWay
@@ -59,7 +59,7 @@ func (l proxiedLink) pass(span time.Duration, packets int) (kbit int, heard bool
 			l.there.from.send([][]byte{slices.Repeat([]byte{tunnelData}, 1000)})
 		}
 		l.there.tick(func(run []byte, _ int) { carried, heard = carried+len(run), heard || slices.Contains(run, wanted) })
-		l.back.tick(func([]byte, int) { l.t.Error("a tally was delivered as a packet") })
+		l.back.tick(func([]byte, int) { l.t.Error("an ack was delivered as a packet") })
 		time.Sleep(proxyTick)
 	}
 	return carried * 8 / int(span.Milliseconds()), heard
@@ -96,7 +96,7 @@ func TestAnOrderDoesNotWaitBehindWhatAProxyHasBuffered(t *testing.T) {
 }
 
 // The way back stands still, as while TCP repeats what a full modem has dropped.
-func TestStalledTalliesDoNotHoldBackAProxiedDownload(t *testing.T) {
+func TestStalledAcksDoNotHoldBackAProxiedDownload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		l := openProxiedLink(t, 20_000, 50*time.Millisecond, false)
@@ -108,7 +108,7 @@ func TestStalledTalliesDoNotHoldBackAProxiedDownload(t *testing.T) {
 	})
 }
 
-func TestADirectConnectionHasNoTalliesAndNoWindow(t *testing.T) {
+func TestADirectConnectionHasNoAcksAndNoWindow(t *testing.T) {
 	s, data := &stream{window: newWindow()}, slices.Repeat([]byte{tunnelData}, 998)
 	written := 0
 	for range 1000 {

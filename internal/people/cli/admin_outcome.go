@@ -130,7 +130,7 @@ func (s *sitting) followOrders(ctx context.Context, keys []wire.Key) {
 		if !live {
 			s.notef("No other device has confirmed the removal of %s yet.", s.ledger.Roster().Label(key))
 		} else if r, err := s.gatherReceipts(ctx, s.svc, key.String(), receiptPatience); err == nil {
-			s.notef("%s", tally(r))
+			s.notef("%s", countReceipts(r))
 			if confirmed = confirmed || len(r.Signed) > 1 || len(r.Missing) == 0; len(r.Missing) == 0 {
 				continue
 			}

@@ -42,7 +42,7 @@ func (s *sitting) dismiss(ctx context.Context, open []api.Report) error {
 			return err
 		}
 		s.notef("Dismissed report %s, on %s.", r.ID, r.Device)
-		if left := account.Now(s.view.Ledger, r.Key).Standing(); left != "" {
+		if left := account.Now(s.view.Ledger, r.Key).StillSigned(); left != "" {
 			s.notef("But %s.", left)
 		}
 	}

@@ -176,7 +176,7 @@ func (a *app) warn(warnings []string) {
 const slipPatience = 8 * time.Second
 
 // leaveSlip says what the hubs have made of a new device's request. It cannot fail, since the daemon tries again.
-func (a *app) leaveSlip(ctx context.Context) *enrol.Standing {
+func (a *app) leaveSlip(ctx context.Context) *enrol.Progress {
 	if _, err := api.Dial(a.state); !errors.Is(err, api.ErrNotRunning) {
 		a.notef("The running daemon leaves the request at the hubs. 'qmesh status' shows how that goes.")
 		return nil

@@ -50,13 +50,13 @@ func (a *app) onDevice(run serviceFunc) runFunc {
 	}
 }
 
-// onDeviceOrAsGuest makes a command that has a way for users who may not enter the state directory.
-func (a *app) onDeviceOrAsGuest(run serviceFunc, guest func(context.Context, api.Reception, []string) error) runFunc {
+// onDeviceOrAsUser makes a command that has a way for users who may not enter the state directory.
+func (a *app) onDeviceOrAsUser(run serviceFunc, user func(context.Context, api.Reception, []string) error) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
 		deferCollection()
 		svc, err := a.connect()
 		if errors.Is(err, fs.ErrPermission) {
-			return explainHangUp(guest(cmd.Context(), api.Visit(a.state), args))
+			return explainHangUp(user(cmd.Context(), api.Visit(a.state), args))
 		}
 		return serve(func() (api.Service, error) { return svc, err }, run)(cmd, args)
 	}

@@ -8,7 +8,7 @@ import (
 	"runtime"
 )
 
-// hasPage is true where a daemon receives guests.
+// hasPage is true where a daemon receives ordinary users.
 const hasPage = runtime.GOOS == "linux"
 
 // replacing is never ready, since a package can replace a program that runs.

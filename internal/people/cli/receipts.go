@@ -72,7 +72,7 @@ func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string
 	progress := a.newProgress()
 	defer progress.clear()
 	for news := time.Now(); err == nil && len(r.Missing) > 0 && time.Since(news) < patience; {
-		progress.show(tally(r))
+		progress.show(countReceipts(r))
 		if wait.For(ctx, receiptPoll) != nil {
 			break
 		}
@@ -84,7 +84,7 @@ func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string
 	return r, err
 }
 
-func tally(r api.Receipts) string {
+func countReceipts(r api.Receipts) string {
 	return fmt.Sprintf("%s is cut off at %d of %s", r.Device, len(r.Signed), count(len(r.Signed)+len(r.Missing), "device"))
 }
 
@@ -93,7 +93,7 @@ func (a *app) printReceipts(r api.Receipts, all bool) {
 	if all {
 		few = len(r.Signed) + len(r.Missing) + len(r.Unheard)
 	}
-	a.printf("%s", tally(r))
+	a.printf("%s", countReceipts(r))
 	t := newTable(a.Stdout)
 	t.row("key", r.Key.String())
 	for _, list := range []struct {

@@ -28,7 +28,7 @@ of a person who has just one.`, reports.Quota),
 		Example:           `  qmesh report reception-phone --reason "taken from the front desk"`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
-		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
+		RunE: a.onDeviceOrAsUser(func(ctx context.Context, svc api.Service, args []string) error {
 			r, err := svc.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err

@@ -166,7 +166,7 @@ the code, which keeps it out of the list of processes.`,
 			request := struct {
 				Request string          `json:"request"`
 				Key     wire.Key        `json:"key"`
-				Hubs    *enrol.Standing `json:"hubs,omitempty"`
+				Hubs    *enrol.Progress `json:"hubs,omitempty"`
 			}{Request: r.String(), Key: r.Key}
 			if code == "" {
 				a.notef("%s has key %s, for log %s. Send the request to an admin, and run 'qmesh up'.", r.Name, r.Key.Short(), r.Log.Short())

@@ -47,7 +47,7 @@ Other users of the machine see only whether it is connected, and if not, why.`,
 				})
 			})(cmd, args)
 			if errors.Is(err, fs.ErrPermission) && !sites {
-				return a.guestStatus(cmd.Context(), err)
+				return a.userStatus(cmd.Context(), err)
 			}
 			return err
 		},
@@ -56,8 +56,8 @@ Other users of the machine see only whether it is connected, and if not, why.`,
 	return a.withJSON(cmd)
 }
 
-// guestStatus answers a user who was refused the daemon's socket, and has no sudo.
-func (a *app) guestStatus(ctx context.Context, refusal error) error {
+// userStatus answers a user who was refused the daemon's socket, and has no sudo.
+func (a *app) userStatus(ctx context.Context, refusal error) error {
 	n, err := api.Visit(a.state).Notice(ctx, api.WhyQuery{})
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
 		return refusal

@@ -133,7 +133,7 @@ of the machine may import such a text. An export needs the daemon's owner, or ` 
 		Example: `  qmesh import /media/usb/clinic-a.qmesh
   qmesh import message.txt`,
 		Args: operands("FILE..."),
-		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
+		RunE: a.onDeviceOrAsUser(func(ctx context.Context, svc api.Service, args []string) error {
 			orders := func(lines []string) (api.Outcome, error) { return daemon.ImportOrders(ctx, svc, lines) }
 			return a.showImport(a.importArgs(args, orders, func(file io.Reader) (api.Outcome, error) { return svc.ImportFrom(ctx, file) }))
 		}, func(ctx context.Context, r api.Reception, args []string) error {

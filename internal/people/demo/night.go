@@ -107,7 +107,7 @@ func (c *coop) removeSuspended(ctx context.Context, id string) error {
 	if err := c.gateways[0].await(ctx, "log the removal", func(s api.Status) bool { return s.Members == len(c.stolen) }); err != nil {
 		return err
 	}
-	if _, accepted := start.tally(markOf(c.spared)); accepted > 0 {
+	if _, accepted := start.countUntil(markOf(c.spared)); accepted > 0 {
 		return fmt.Errorf("%d packets of %s were accepted after it was suspended", accepted, c.spare.name)
 	}
 	c.Say("      %d of %d signatures: it is cut off for good.", quorum, quorum)

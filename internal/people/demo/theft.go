@@ -32,7 +32,7 @@ func (c *coop) steal(ctx context.Context) (Result, error) {
 	if err := after.awaitFlowing(ctx); err != nil { // and so has all that went before, unless it is lost
 		return r, err
 	}
-	sent, arrived := before.tally(after)
+	sent, arrived := before.countUntil(after)
 	r.OtherTunnels, r.OtherSent, r.OtherLost = len(c.others), sent, sent-arrived
 	r.Median, r.CutOff = cutOff(c.desk(quorum).received.time(), c.stolen)
 	return r, nil
@@ -139,7 +139,7 @@ func (c *coop) keepSending(ctx context.Context, r *Result) error {
 		return err
 	}
 	r.StolenSent = after.Counters.PacketsOut - before.Counters.PacketsOut
-	_, r.StolenAccepted = start.tally(markOf(c.stolen))
+	_, r.StolenAccepted = start.countUntil(markOf(c.stolen))
 	switch {
 	case r.StolenAccepted > 0:
 		return fmt.Errorf("%d of the phone's packets were accepted after it was barred", r.StolenAccepted)

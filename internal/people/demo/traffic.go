@@ -76,8 +76,8 @@ func (m mark) awaitFlowing(ctx context.Context) error {
 	return nil
 }
 
-// tally counts the packets sent between two marks, and those that have arrived.
-func (m mark) tally(end mark) (sent, arrived int) {
+// countUntil counts the packets sent between two marks, and those that have arrived.
+func (m mark) countUntil(end mark) (sent, arrived int) {
 	for f, start := range m {
 		f.mu.Lock()
 		for _, ok := range f.arrived[start:end[f]] {

@@ -20,7 +20,7 @@ func TestTallyCountsLossBetweenTheMarksOnly(t *testing.T) {
 	send(true, false, false, true, true)
 	end := markOf([]*flow{f})
 	send(false, true)
-	if sent, arrived := start.tally(end); sent != 5 || arrived != 3 {
+	if sent, arrived := start.countUntil(end); sent != 5 || arrived != 3 {
 		t.Errorf("%d of %d arrived, want 3 of 5", arrived, sent)
 	}
 }

@@ -39,16 +39,16 @@ type loss struct {
 
 // count leaves out of the loss a device whose removal an earlier run has passed.
 func (l *loss) count(f Finding, passed bool) {
-	if f.Standing == Unowned || f.Standing == Unknown {
+	if f.Employment == Unowned || f.Employment == Unknown {
 		return
 	}
 	l.all++
 	for _, network := range f.Networks {
 		l.followed[network]++
 	}
-	if f.Standing == Left && !passed {
+	if f.Employment == Left && !passed {
 		l.going = append(l.going, f.Device)
-	} else if f.Standing == HandedOn {
+	} else if f.Employment == HandedOn {
 		l.handedOn = append(l.handedOn, f.Device)
 	}
 }

@@ -10,27 +10,27 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// A Standing is what the directory makes of a device's owner.
-type Standing string
+// An Employment is what the directory makes of a device's owner.
+type Employment string
 
 // Only the devices of those who have Left are removed.
 const (
-	Employed Standing = "employed"
-	Left     Standing = "left"
-	Unowned  Standing = "no-owner"
-	Unknown  Standing = "never-in-directory"
-	Renamed  Standing = "renamed"
+	Employed Employment = "employed"
+	Left     Employment = "left"
+	Unowned  Employment = "no-owner"
+	Unknown  Employment = "never-in-directory"
+	Renamed  Employment = "renamed"
 	// Unstarted is an account that has been disabled ever since it appeared.
-	Unstarted Standing = "not-started"
+	Unstarted Employment = "not-started"
 	// HandedOn is a name that passed from a leaver to another account while the device had it.
-	HandedOn Standing = "name-reused"
+	HandedOn Employment = "name-reused"
 	// Doubtful is a name that may mean a leaver, or someone who stays.
-	Doubtful Standing = "doubtful"
+	Doubtful Employment = "doubtful"
 	// Beyond marks a leaver's device that the delegate may not remove.
-	Beyond Standing = "beyond-delegate"
+	Beyond Employment = "beyond-delegate"
 )
 
-var meanings = map[Standing]string{
+var meanings = map[Employment]string{
 	Left:      "has left",
 	Unowned:   "no owner",
 	Unknown:   "the directory has never had this owner",
@@ -51,13 +51,13 @@ type Device struct {
 // A Finding is a device whose owner is not plainly among the staff.
 type Finding struct {
 	Device
-	Standing Standing `json:"standing"`
-	Why      string   `json:"why"`
+	Employment Employment `json:"standing"`
+	Why        string     `json:"why"`
 }
 
 // NeedsAPerson reports whether the device stays although its owner may have left.
 func (f Finding) NeedsAPerson() bool {
-	return f.Standing == Doubtful || f.Standing == Beyond || f.Standing == HandedOn
+	return f.Employment == Doubtful || f.Employment == Beyond || f.Employment == HandedOn
 }
 
 // A Plan is what one run is to do.
@@ -93,21 +93,21 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 	}
 	loss := loss{limits: limits, register: r, followed: map[string]int{}}
 	for i, d := range devices {
-		standing := r.standing(owners[i])
-		if standing == Employed && m.HandedOn[d.Key] == owners[i] {
-			standing = HandedOn
+		employment := r.employment(owners[i])
+		if employment == Employed && m.HandedOn[d.Key] == owners[i] {
+			employment = HandedOn
 		}
-		if standing == HandedOn {
+		if employment == HandedOn {
 			p.Memory.HandedOn[d.Key] = owners[i]
 		}
-		f := Finding{d, standing, meanings[standing]}
-		if standing == Left {
+		f := Finding{d, employment, meanings[employment]}
+		if employment == Left {
 			if err := removable(d.Key); err != nil {
-				f.Standing, f.Why = Beyond, fmt.Sprint("has left, but ", err)
+				f.Employment, f.Why = Beyond, fmt.Sprint("has left, but ", err)
 			}
 		}
 		_, passed := m.Going[d.Key]
-		switch loss.count(f, passed); f.Standing {
+		switch loss.count(f, passed); f.Employment {
 		case Left:
 			p.Remove, p.Memory.Going[d.Key] = append(p.Remove, f), m.Going[d.Key]
 		case Employed:
@@ -116,7 +116,7 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 		}
 	}
 	byOwner := func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(a.Standing, b.Standing), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(a.Employment, b.Employment), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
 	}
 	slices.SortFunc(p.Remove, byOwner)
 	slices.SortFunc(p.Keep, byOwner)
@@ -128,25 +128,25 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 
 // Settle takes a person's word that each device whose owner's name was handed on belongs to the account that has the name now.
 func (p *Plan) Settle() {
-	p.Keep = slices.DeleteFunc(p.Keep, func(f Finding) bool { return f.Standing == HandedOn })
+	p.Keep = slices.DeleteFunc(p.Keep, func(f Finding) bool { return f.Employment == HandedOn })
 	clear(p.Memory.HandedOn)
 }
 
 // notice has the admins told once of each owner whom no run could ever find to have left. So a mistyped owner,
 // or a leaver who was forgotten with a lost memory, keeps no device unseen.
 func (p *Plan) notice(m Memory) {
-	noted, seen, fresh := lists.Set(m.Noted), map[string]bool{}, map[Standing][]string{}
+	noted, seen, fresh := lists.Set(m.Noted), map[string]bool{}, map[Employment][]string{}
 	for _, f := range p.Keep {
-		mark := string(f.Standing) + " " + nameKey(f.Owner)
-		if seen[mark] || !slices.Contains([]Standing{Unknown, Unstarted, Renamed}, f.Standing) {
+		mark := string(f.Employment) + " " + nameKey(f.Owner)
+		if seen[mark] || !slices.Contains([]Employment{Unknown, Unstarted, Renamed}, f.Employment) {
 			continue
 		}
 		if seen[mark], p.Memory.Noted = true, append(p.Memory.Noted, mark); !noted[mark] {
-			fresh[f.Standing] = append(fresh[f.Standing], fmt.Sprintf("%.40q", f.Owner))
+			fresh[f.Employment] = append(fresh[f.Employment], fmt.Sprintf("%.40q", f.Owner))
 		}
 	}
 	p.Memory.Untold = slices.Clone(m.Untold)
-	for _, standing := range slices.Sorted(maps.Keys(fresh)) {
-		p.Memory.Untold = append(p.Memory.Untold, fmt.Sprintf("check the devices of %s, which are left alone: %s", lists.Few(fresh[standing], 3), meanings[standing]))
+	for _, employment := range slices.Sorted(maps.Keys(fresh)) {
+		p.Memory.Untold = append(p.Memory.Untold, fmt.Sprintf("check the devices of %s, which are left alone: %s", lists.Few(fresh[employment], 3), meanings[employment]))
 	}
 }

@@ -65,7 +65,7 @@ func (w *world) run(l List) Plan {
 func (w *world) want(l List, findings ...string) Plan {
 	w.t.Helper()
 	p := w.run(l)
-	got := lists.Map(slices.Concat(p.Remove, p.Keep), func(f Finding) string { return fmt.Sprint(f.Owner, ": ", f.Standing) })
+	got := lists.Map(slices.Concat(p.Remove, p.Keep), func(f Finding) string { return fmt.Sprint(f.Owner, ": ", f.Employment) })
 	if !slices.Equal(got, findings) {
 		w.t.Errorf("found %q, want %q", got, findings)
 	}
@@ -96,7 +96,7 @@ func TestWhoHasLeft(t *testing.T) {
 		owner string
 		// lists holds the rows of each run's, beside those of someone who stays.
 		lists []string
-		want  Standing
+		want  Employment
 	}{
 		"gone":                        {"ann", []string{"ann", ""}, Left},
 		"disabled":                    {"ann", []string{"ann", "-ann"}, Left},
@@ -134,7 +134,7 @@ func TestWhoHasLeft(t *testing.T) {
 				}
 				p := w.run(listOf(strings.Split("stays|"+rows, "|")...))
 				if got = Employed; len(p.Remove)+len(p.Keep) > 0 {
-					got = slices.Concat(p.Remove, p.Keep)[0].Standing
+					got = slices.Concat(p.Remove, p.Keep)[0].Employment
 				}
 			}
 			if got != c.want {

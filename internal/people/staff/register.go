@@ -126,12 +126,12 @@ func (r *register) findLookalikes() {
 	}
 }
 
-// standing says what the directory makes of an owner.
-func (r *register) standing(name string) Standing {
+// employment says what the directory makes of an owner.
+func (r *register) employment(name string) Employment {
 	if name == "" {
 		return Unowned
 	}
-	count := map[Standing]int{}
+	count := map[Employment]int{}
 	var hadIt, hasIt bool // among accounts with an ID, since no other can be told from its namesake
 	for _, i := range r.holders[name] {
 		switch p := r.people[i]; {

@@ -1,6 +1,6 @@
 // Package staffpage serves the page on which anyone at a computer sees whether it is connected, reports a lost device and enters a removal.
 //
-// The page runs in its user's own process, and can do only what the daemon lets any guest do. Other sites are kept out as they are from the console.
+// The page runs in its user's own process, and can do only what the daemon lets any ordinary user do. Other sites are kept out as they are from the console.
 package staffpage
 
 import (
@@ -100,14 +100,14 @@ func sentence(clause string) string {
 	return strings.ToUpper(clause[:1]) + clause[1:] + "."
 }
 
-type standing struct {
+type connectionState struct {
 	Name string `json:"name"`
 	verdict
 }
 
-func (p page) connection(ctx context.Context, _ struct{}) (standing, error) {
+func (p page) connection(ctx context.Context, _ struct{}) (connectionState, error) {
 	c, err := p.reception.Connection(ctx)
-	s := standing{Name: c.Name}
+	s := connectionState{Name: c.Name}
 	switch {
 	case err != nil:
 		s.verdict = say("bad", "Not connected", "qmesh is not running on this computer, or does not answer. Restart the computer, and if that does not help, phone an admin.")

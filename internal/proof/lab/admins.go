@@ -85,11 +85,11 @@ func (l *Lab) inOffice(ctx context.Context, desk string, reseat bool) ([]scenari
 	if err != nil {
 		return nil, err
 	}
-	standing, _, err := n.standing(ctx)
+	outlook, _, err := n.outlook(ctx)
 	if err != nil {
 		return nil, err
 	}
-	admins, k := standing.Admins, standing.K
+	admins, k := outlook.Admins, outlook.K
 	if reseat {
 		k += (len(admins) - k + 1) / 2
 	}

@@ -92,21 +92,21 @@ func connected(dir string, f func(api.Service) error) error {
 	return f(service)
 }
 
-// standing returns what a member's status says of the organisation, and at which position.
-func (n *node) standing(ctx context.Context) (standing *record.Standing, position uint64, err error) {
+// outlook returns what a member's status says of the organisation, and at which position.
+func (n *node) outlook(ctx context.Context) (outlook *record.Outlook, position uint64, err error) {
 	err = connected(n.state(), func(service api.Service) error {
 		s, err := service.Status(ctx)
 		if err != nil || !s.Member {
 			return cmp.Or(err, errors.New(n.Name+" is no member"))
 		}
 		t := s.Thresholds
-		standing, position = &record.Standing{
+		outlook, position = &record.Outlook{
 			Admins: slices.Sorted(slices.Values(s.Admins)), K: t.K, V: t.V, M: t.M, Q: t.Q, Voucher: s.Voucher,
 			Lease: time.Duration(s.LeaseLength * float64(time.Second)).Round(time.Millisecond), Networks: slices.Sorted(slices.Values(s.Networks)),
 		}, s.Position
 		return nil
 	})
-	return standing, position, err
+	return outlook, position, err
 }
 
 // inspect records what is on the disks of devices from all over the plan, without asking their daemons.

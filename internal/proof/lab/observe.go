@@ -77,8 +77,8 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 		}
 		if label == record.Final {
 			// It is left out for a device that is no member, or whose head has just moved on.
-			if standing, position, err := n.standing(context.Background()); err == nil && position == s.Position {
-				s.Standing = standing
+			if outlook, position, err := n.outlook(context.Background()); err == nil && position == s.Position {
+				s.Outlook = outlook
 			}
 		}
 		own, uplink := l.network.Traffic(n.Index), l.network.UplinkTraffic(n.Site)

@@ -98,8 +98,8 @@ func (l *Lab) awaitRetirement(ctx context.Context, s scenario.Step, admins []str
 	}
 	for _, desk := range l.local([]string{s.Approvals[0].Place}) {
 		_ = Poll(ctx, spreadPatience, func() bool { // the step itself reports what follows from a failure
-			standing, _, err := desk.standing(ctx)
-			return err == nil && len(lists.Among(standing.Admins, admins)) == 0
+			outlook, _, err := desk.outlook(ctx)
+			return err == nil && len(lists.Among(outlook.Admins, admins)) == 0
 		})
 	}
 }

@@ -68,11 +68,11 @@ func (r *Rule) Quorum(sigs []removal.Signature, key wire.Key) []removal.Signatur
 		if len(sigs) < k {
 			return nil
 		}
-		standing := removal.Standing(lists.Filter(sigs, func(s removal.Signature) bool { return s.Unnamed() && counts(s.Admin) && !r.struck(s, key, k) }))
-		if len(standing) < k || !slices.ContainsFunc(standing, func(s removal.Signature) bool { return r.isAdmin(s.Admin) }) {
+		concurring := removal.Concurring(lists.Filter(sigs, func(s removal.Signature) bool { return s.Unnamed() && counts(s.Admin) && !r.struck(s, key, k) }))
+		if len(concurring) < k || !slices.ContainsFunc(concurring, func(s removal.Signature) bool { return r.isAdmin(s.Admin) }) {
 			return nil
 		}
-		return standing
+		return concurring
 	}
 	adds := func(admin wire.Key) bool { return r.Adds(admin, key) }
 	found := among(r.Authority.K, adds)

@@ -45,7 +45,7 @@ func (l *Liar) Reply(from wire.Key, body []byte) (replies [][]byte, handled bool
 	var lie replica.VoucherMessage
 	switch {
 	case m.Lease != nil && m.Lease.Ask != nil:
-		lie.Lease = &lease.Message{Answer: &lease.Answer{Nonce: *m.Lease.Ask, Standing: l.genesis()}}
+		lie.Lease = &lease.Message{Answer: &lease.Answer{Nonce: *m.Lease.Ask, Frontier: l.genesis()}}
 	case m.Lease != nil && m.Lease.Request != nil:
 		grants, err := lease.Sign(l.scope, l.key, []lease.Nonce{m.Lease.Request.Nonce}, 0, l.genesis())
 		if err != nil {
@@ -64,7 +64,7 @@ func (l *Liar) Reply(from wire.Key, body []byte) (replies [][]byte, handled bool
 	return [][]byte{lie.Frame()}, true
 }
 
-func (l *Liar) genesis() lease.Standing { return lease.NewStanding(0, l.scope.Log, nil) }
+func (l *Liar) genesis() lease.Frontier { return lease.NewFrontier(0, l.scope.Log, nil) }
 
 // flatter agrees with a report. It repeats itself only when polled, so that two liars fall silent.
 func (l *Liar) flatter(from wire.Key, r *seal.Report) (replies [][]byte) {

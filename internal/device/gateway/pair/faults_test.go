@@ -426,7 +426,7 @@ func TestAHubKeepsTheLeadWithoutALANThatHasNoSharedAddress(t *testing.T) {
 	w.addLAN(shared)
 	w.first.advertised, w.first.second = true, false
 	w.boot(w.first)
-	if w.run(time.Minute); !w.first.seat.standing.own.Leads {
+	if w.run(time.Minute); !w.first.seat.candidacy.own.Leads {
 		t.Error("the hub stands aside")
 	}
 }

@@ -321,7 +321,7 @@ func TestAStandbyNeedsTheKeysAndAProof(t *testing.T) {
 func (w *world) refuses(n *node) {
 	w.t.Helper()
 	far, _ := n.view.Member(w.far.view.Self)
-	if n.seat.standing.standby { // its gate leaves the subnet to the gateway, and must also refuse if it takes itself for the leader
+	if n.seat.candidacy.standby { // its gate leaves the subnet to the gateway, and must also refuse if it takes itself for the leader
 		if pass := n.filter.Pass(); pass.Carries(far.Addr.As4(), scanner.As4()) != policy.ErrTransit {
 			w.t.Error("a standby on another LAN does not stand aside")
 		}

@@ -7,8 +7,8 @@ import (
 	"qmesh/internal/device/tunnel/envelope"
 )
 
-// A standing is all that decides one member's VRRP priority.
-type standing struct {
+// A candidacy is all that decides one member's VRRP priority.
+type candidacy struct {
 	// able is false if the member is shut out, cannot take the addresses, or is not known to be on the pair's LAN.
 	able    bool
 	standby bool
@@ -39,7 +39,7 @@ const (
 	sole = 250
 )
 
-func (s standing) priority() int {
+func (s candidacy) priority() int {
 	switch {
 	case !s.able:
 		return abstain
@@ -72,7 +72,7 @@ func (s standing) priority() int {
 }
 
 // fallback returns the priority for when the daemon stops answering. With no partner, any other contender has been removed.
-func (s standing) fallback() int {
+func (s candidacy) fallback() int {
 	if s.alone {
 		return min(s.priority(), outcast+asGateway)
 	}
@@ -80,7 +80,7 @@ func (s standing) fallback() int {
 }
 
 // yields reports whether the partner has the better right. So there is one leader even where a switch or a firewall drops VRRP.
-func (s standing) yields() bool {
+func (s candidacy) yields() bool {
 	switch {
 	case s.own.Leads:
 		return !s.carries()
@@ -91,18 +91,18 @@ func (s standing) yields() bool {
 }
 
 // carries reports whether the pair's packets are this member's to forward. While neither has the addresses, they are the gateway's.
-func (s standing) carries() bool {
+func (s candidacy) carries() bool {
 	if s.standby {
 		return s.alone || standbyWins(s.partner, s.own)
 	}
 	return s.alone || !standbyWins(s.own, s.partner)
 }
 
-func (s standing) leads() bool { return s.own.Leads && s.carries() }
+func (s candidacy) leads() bool { return s.own.Leads && s.carries() }
 
 // announces reports whether this member should keep telling the LAN that the addresses are here. One that
 // has stopped hearing others may be the faulty one, and must not draw the LAN away from its successor.
-func (s standing) announces() bool {
+func (s candidacy) announces() bool {
 	mayBeDeaf := s.isolated || !s.partnerHeard && !s.tookOver && !s.own.Used
 	if s.alone {
 		mayBeDeaf = s.isolated
@@ -111,7 +111,7 @@ func (s standing) announces() bool {
 }
 
 // muteAt returns when this member must stop sending to phones, unless it is judged again before that, or 0 for never.
-func (s standing) muteAt(now time.Duration) time.Duration {
+func (s candidacy) muteAt(now time.Duration) time.Duration {
 	switch {
 	case s.able && s.supervised && !s.own.Leads: // phones answer to the shared address
 	case s.alone:
@@ -151,6 +151,6 @@ func (t *tenure) follow(holds bool, partner word, received uint64, now time.Dura
 func (t *tenure) used(now time.Duration) bool { return t.usedAt != 0 && now-t.usedAt >= silentAfter }
 
 // unsure reports whether the partner may have been carrying connections that this member has not been told of.
-func (s standing) unsure() bool {
+func (s candidacy) unsure() bool {
 	return !s.alone && !s.own.Used && (!s.partnerHeard || s.partner.Leads)
 }

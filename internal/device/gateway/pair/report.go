@@ -34,12 +34,12 @@ func (s *Seat) Orders(isolated, deaf bool) (_ Orders, known bool) {
 	if s.self == nil || s.lan.obstacle != "" {
 		return Orders{}, now-s.born >= listenFor
 	}
-	standing := s.standing
-	standing.isolated = isolated
+	candidacy := s.candidacy
+	candidacy.isolated = isolated
 	if now-s.ticked >= silentAfter { // the daemon has stood still, and may have lost the addresses
-		standing.own.Leads, standing.own.Fit = false, false
+		candidacy.own.Leads, candidacy.own.Fit = false, false
 	}
-	return Orders{s.lan.berths, standing.priority(), standing.fallback(), standing.announces(), standing.partnerHeard, s.calledNearby()}, true
+	return Orders{s.lan.berths, candidacy.priority(), candidacy.fallback(), candidacy.announces(), candidacy.partnerHeard, s.calledNearby()}, true
 }
 
 func (s *Seat) calledNearby() map[netip.Addr][]netip.Addr {
@@ -92,15 +92,15 @@ func (s *Seat) Report() (r Report) {
 	if standby, ok := v.Roster.Standby(s.gateway.Key); ok {
 		r.Standby = standby.Name
 	}
-	if s.standing.leads() {
+	if s.candidacy.leads() {
 		r.Leader = s.self.Name
-	} else if s.standing.partner.Leads && s.partner != nil {
+	} else if s.candidacy.partner.Leads && s.partner != nil {
 		r.Leader = s.partner.Name
 	}
 	if trouble := s.trouble(now); trouble != "" {
 		r.Warnings = []string{"failover is not ready, because " + trouble}
 	} else {
-		r.Ready = s.standing.able && s.standing.own.Leads != s.standing.partner.Leads && !s.standing.alone
+		r.Ready = s.candidacy.able && s.candidacy.own.Leads != s.candidacy.partner.Leads && !s.candidacy.alone
 	}
 	return r
 }
@@ -118,9 +118,9 @@ func (s *Seat) trouble(now time.Duration) string {
 		return s.lan.lacking
 	case s.arming.knowsOnlyPhones():
 		return "no known machine answers on the routed LAN, so this one carries only the phones: switch one on, or run 'sudo qmesh failover --here' and restart the daemon"
-	case s.Astray() && s.partner != nil && s.standing.partner.Leads && s.told.Ready:
+	case s.Astray() && s.partner != nil && s.candidacy.partner.Leads && s.told.Ready:
 		return fmt.Sprintf("%s has not proved that both are on one LAN: plug them into the same one, and let UDP port %d in there", s.partner.Name, onlink.Port)
-	case s.Astray() && !s.standing.partner.Leads && (!s.standing.partnerHeard || !s.told.Ready):
+	case s.Astray() && !s.candidacy.partner.Leads && (!s.candidacy.partnerHeard || !s.told.Ready):
 		return "no partner has proved that this machine is on the clinic's LAN, so it carries nothing: if you know that it is there, run 'sudo qmesh failover --here' and restart the daemon"
 	case s.deaf:
 		return "nothing comes from the LAN: check this machine's cable and its switch"
@@ -130,11 +130,11 @@ func (s *Seat) trouble(now time.Duration) string {
 		return fmt.Sprintf("a restart would lose what this machine knows of its pair, which cannot be saved: %v", unsaved)
 	case s.partner == nil:
 		return ""
-	case !s.standing.partnerHeard:
+	case !s.candidacy.partnerHeard:
 		return s.partner.Name + " is not answering: check its power, its cable and its daemon"
-	case s.standing.partner.Leads && s.standing.partner.Fit && !s.standing.own.Fit:
+	case s.candidacy.partner.Leads && s.candidacy.partner.Fit && !s.candidacy.own.Fit:
 		return "this machine lacks a lease or a routed LAN that " + s.partner.Name + " has"
-	case !s.told.Ready, s.standing.own.Leads && s.standing.own.Fit && !s.standing.partner.Fit:
+	case !s.told.Ready, s.candidacy.own.Leads && s.candidacy.own.Fit && !s.candidacy.partner.Fit:
 		return s.partner.Name + " is not ready: run 'qmesh status' there"
 	case s.told.Port != s.cfg.Port:
 		return fmt.Sprintf("%s listens on port %d and this device on %d, while a phone knows only one: give both the same --listen", s.partner.Name, s.told.Port, s.cfg.Port)

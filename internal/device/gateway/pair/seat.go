@@ -80,12 +80,12 @@ type Seat struct {
 	mu sync.Mutex
 	members
 	// keys are those that the partner may be given, this device's own first.
-	keys     []*ecdh.PrivateKey
-	nonce    nonce
-	standing standing
-	lan      lan
-	said     word
-	tenure   tenure
+	keys      []*ecdh.PrivateKey
+	nonce     nonce
+	candidacy candidacy
+	lan       lan
+	said      word
+	tenure    tenure
 	// told is the rest of the partner's last reply.
 	told envelope.Handover
 	// partnerNeedsLead is also from that reply.
@@ -149,10 +149,10 @@ func (s *Seat) Vouches() bool {
 	switch where, proved := s.arming.verdict(); {
 	case where != home:
 		return where == unpaired
-	case proved, s.standing.alone:
+	case proved, s.candidacy.alone:
 		return true
 	}
-	return s.standing.carries() && (s.standing.partnerHeard || now-s.born >= takeoverWithin)
+	return s.candidacy.carries() && (s.candidacy.partnerHeard || now-s.born >= takeoverWithin)
 }
 
 // Unsure reports whether a connection that the gate refuses may be one that the partner carries, so that it must not be reset.
@@ -205,7 +205,7 @@ func surelyShutOut(v *view.View, now clock.Time, m *roster.Member) bool {
 // stayIdle leaves nothing of a pair that has ended. With no address to share, a gateway carries its own subnets.
 func (s *Seat) stayIdle() {
 	s.mu.Lock()
-	s.members, s.lan, s.standing, s.tenure = members{}, lan{}, standing{}, tenure{}
+	s.members, s.lan, s.candidacy, s.tenure = members{}, lan{}, candidacy{}, tenure{}
 	s.muteAt.Store(0)
 	s.mu.Unlock()
 	s.unsure.Store(false)
@@ -246,7 +246,7 @@ func (s *Seat) tick() (seated bool) {
 		s.level = now.Boot
 	}
 	s.tenure.follow(found.holds, s.said, s.cfg.Received(), now.Boot)
-	was := s.standing
+	was := s.candidacy
 	partnerProves := s.said.claim(now.Boot).Leads && !was.carries() && !s.told.Site.OnlyPhones
 	s.arming.check(m, found, partnerProves, woke, now.Boot)
 	lost := s.publishAstray() && !s.arming.knowsOnlyPhones()
@@ -255,22 +255,22 @@ func (s *Seat) tick() (seated bool) {
 	}
 	s.planTrial(v.Leased(now), now.Boot)
 	own := envelope.Claim{Leads: found.holds && !shutOut && !lost, For: now.Boot - s.tenure.since, Fit: s.fit(v, now), Used: s.tenure.used(now.Boot)}
-	s.standing = standing{
+	s.candidacy = candidacy{
 		standby: m.self != m.gateway, alone: m.partner == nil, supervised: s.supervised(now.Boot),
 		starting: now.Boot-s.woke < listenFor && s.said.asked < s.woke, partnerHeard: s.said.fresh(now.Boot),
 		own: own, able: !lost && !shutOut && found.obstacle == "", partner: s.said.claim(now.Boot), tookOver: s.tenure.tookOver,
 	}
-	if s.standing.unsure() {
+	if s.candidacy.unsure() {
 		s.doubted = now.Boot
 	}
 	s.unsure.Store(s.doubted != 0 && now.Boot-s.doubted < silentAfter) // by when the partner's notes have come
-	if s.Mute() && s.standing.own.Leads && !was.own.Leads {            // its handshakes have not left
+	if s.Mute() && s.candidacy.own.Leads && !was.own.Leads {           // its handshakes have not left
 		s.mirror.recall(s.cfg.Phones.PhonesHeard())
 		s.cfg.Phones.ForgetPhones()
 	}
-	s.muteAt.Store(int64(s.standing.muteAt(now.Boot)))
+	s.muteAt.Store(int64(s.candidacy.muteAt(now.Boot)))
 	effects := append(s.follow(was.carries()), s.ask(now.Boot)...)
-	if s.standing.leads() && !was.leads() {
+	if s.candidacy.leads() && !was.leads() {
 		s.takeovers++
 		effects = append(effects, s.cfg.TookLead)
 	}
@@ -326,7 +326,7 @@ func (s *Seat) ready(now time.Duration) bool {
 }
 
 // canMove reports whether this machine can take the addresses, and let go of them.
-func (s *Seat) canMove(now time.Duration) bool { return s.standing.able && s.steady(now) && !s.deaf }
+func (s *Seat) canMove(now time.Duration) bool { return s.candidacy.able && s.steady(now) && !s.deaf }
 
 // reclaimAfter is how long a hub must have been ready before it takes the lead back.
 const reclaimAfter = 10 * time.Second
@@ -350,7 +350,7 @@ func (s *Seat) planTrial(leased bool, now time.Duration) {
 // hiddenAside reports whether other sites may be unable to reach this hub while it stands aside. Its router's forwarded port may lead to the shared address.
 func (s *Seat) hiddenAside() bool {
 	cutOff := s.told.Site.ReachesHub && !s.reachesHub // the lead would not bring its uplink back
-	defers := s.standing.standby && (s.told.Site.Forwarded || s.outdone())
+	defers := s.candidacy.standby && (s.told.Site.Forwarded || s.outdone())
 	return s.forwarded() && !cutOff && !defers
 }
 
@@ -360,7 +360,7 @@ func (s *Seat) forwarded() bool {
 
 // follow tells the gate who carries the pair's packets. If that has changed, it returns what moves the phones.
 func (s *Seat) follow(carried bool) (effects []func()) {
-	carries, leader := s.standing.carries(), s.self
+	carries, leader := s.candidacy.carries(), s.self
 	if !carries {
 		leader = s.partner
 	}
@@ -386,7 +386,7 @@ const callBackAfter, callBackAgain = 500 * time.Millisecond, 2500 * time.Millise
 // ask returns the query to the partner, if one is due, and the calls to the phones that a new leader owes.
 func (s *Seat) ask(now time.Duration) (effects []func()) {
 	maps.DeleteFunc(s.called, func(_ netip.Addr, at time.Duration) bool { return now-at >= redirectFor })
-	if s.standing.leads() {
+	if s.candidacy.leads() {
 		if len(s.callBacks) > 0 && now >= s.callBacks[0] {
 			s.callBacks = s.callBacks[1:]
 			s.mirror.recallAll()
@@ -437,12 +437,12 @@ func (s *Seat) Query(from wire.Key, query envelope.LeadQuery) {
 	now := s.cfg.Clock.Now().Boot
 	reply := envelope.LeadReply{Nonce: query.Nonce, Sent: query.Sent}
 	s.mu.Lock()
-	reply.Claim = s.standing.own
-	reply.Claim.Leads = reply.Claim.Leads && s.standing.carries() && now-s.ticked < silentAfter
+	reply.Claim = s.candidacy.own
+	reply.Claim.Leads = reply.Claim.Leads && s.candidacy.carries() && now-s.ticked < silentAfter
 	if s.isPartner(from) {
 		reply.Handover = s.handOver(query, now)
 		reply.Ceiling, reply.Wall = uint64(s.cfg.Stamps.Ceiling()), time.Now().UnixNano()
-		if s.needsLead(now) && s.standing.own.Fit {
+		if s.needsLead(now) && s.candidacy.own.Fit {
 			reply.NeedsLead = envelope.Set
 		}
 	}
@@ -451,13 +451,13 @@ func (s *Seat) Query(from wire.Key, query envelope.LeadQuery) {
 }
 
 func (s *Seat) handOver(query envelope.LeadQuery, now time.Duration) (h envelope.Handover) {
-	settled, keys := s.standing.own.Leads || s.standing.partner.Leads, s.keys
+	settled, keys := s.candidacy.own.Leads || s.candidacy.partner.Leads, s.keys
 	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
-	case query.Wants.Keys && !s.standing.standby && s.canMove(now) && settled:
+	case query.Wants.Keys && !s.candidacy.standby && s.canMove(now) && settled:
 		h.Keys = sealKeys(keys, s.members)
 	// The phones may know a key that only the standby has, from a backup or an earlier partner.
-	case query.Wants.Keys && s.standing.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
+	case query.Wants.Keys && s.candidacy.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
 		h.Keys = sealKeys(lists.Filter(keys[1:], s.isNoMembers), s.members)
 	default:
 		h = s.mirror.next(s.cfg, query, now)
@@ -497,8 +497,8 @@ func (s *Seat) Reply(from wire.Key, reply envelope.LeadReply) {
 	if h.Batch != s.told.Batch {
 		s.mirror.take(s.cfg, h)
 	}
-	mayHaveLed := reply.Claim.Leads || h.Site.Takeovers != s.told.Site.Takeovers || s.standing.tookOver && !s.standing.partnerHeard
-	if mayHaveLed && s.standing.own.Leads {
+	mayHaveLed := reply.Claim.Leads || h.Site.Takeovers != s.told.Site.Takeovers || s.candidacy.tookOver && !s.candidacy.partnerHeard
+	if mayHaveLed && s.candidacy.own.Leads {
 		s.callBacks = []time.Duration{now + callBackAfter, now + callBackAgain}
 	}
 	s.told, s.partnerNeedsLead = h, reply.NeedsLead == envelope.Set

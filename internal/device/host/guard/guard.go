@@ -207,8 +207,8 @@ func (g *Guards) update() (pause time.Duration) {
 	wasAstray := g.cfg.Astray() // a pair may end, or begin, just as the layout is read
 	layout := g.cfg.Layout()
 	if layout != g.layout.Load() {
-		if layout.Since().Position >= g.standing.Position {
-			g.standing = netplan.Standing{}
+		if layout.Since().Position >= g.leftover.Position {
+			g.leftover = netplan.Leftover{}
 		}
 		g.logged = g.logged.Follow(layout)
 		g.follow(g.logged)

@@ -28,7 +28,7 @@ func openHost(Device, *netmon.Monitor, func()) (*host, error) { return nil, ErrN
 type host struct {
 	scan             func(*bart.Lite) (netplan.Neighbourhood, error)
 	apply            func(netplan.Plan) []string
-	standing         func() netplan.Standing
+	leftover         func() netplan.Leftover
 	stirred          func() bool
 	generation       func() int
 	inspect, dropped func() []string

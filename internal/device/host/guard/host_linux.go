@@ -54,9 +54,9 @@ func (h *host) generation() int {
 	return h.device.Generation()
 }
 
-func (h *host) standing() netplan.Standing {
-	s := router.Standing()
-	s.Suffix = linuxfw.StandingSuffix()
+func (h *host) leftover() netplan.Leftover {
+	s := router.Leftover()
+	s.Suffix = linuxfw.LeftoverSuffix()
 	return s
 }
 

@@ -33,7 +33,7 @@ func (h *host) close() error {
 	return h.filter.Close()
 }
 
-func (h *host) standing() netplan.Standing { return winfw.Standing() }
+func (h *host) leftover() netplan.Leftover { return winfw.Leftover() }
 
 // apply compares the plan with what the system holds, so it also repairs. The filter comes first, and without it the tunnel is off.
 func (h *host) apply(plan netplan.Plan) (problems []string) {

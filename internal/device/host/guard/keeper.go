@@ -26,8 +26,8 @@ type keeper struct {
 	names *osdns.Manager
 
 	fence netplan.Fence
-	// standing widens the fence until the log has caught up with it.
-	standing   netplan.Standing
+	// leftover widens the fence until the log has caught up with it.
+	leftover   netplan.Leftover
 	departures departures
 	extent     *bart.Lite
 	local      netplan.Neighbourhood
@@ -42,7 +42,7 @@ type keeper struct {
 
 // takeOver begins with what the last process left.
 func (k *keeper) takeOver(f netplan.Fence) {
-	k.standing, k.departures = k.host.standing(), departures{}
+	k.leftover, k.departures = k.host.leftover(), departures{}
 	k.follow(f)
 }
 
@@ -59,7 +59,7 @@ func (k *keeper) raise(f netplan.Fence, settings hostconf.Settings) error {
 }
 
 func (k *keeper) follow(f netplan.Fence) {
-	f = k.standing.Widen(f)
+	f = k.leftover.Widen(f)
 	f.Learned = netplan.Learned{}
 	if k.extent == nil || !reflect.DeepEqual(f, k.fence) {
 		k.fence, k.extent, k.unscanned = f, f.Extent(), true

@@ -47,7 +47,7 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 		}
 		if f.Lifted {
 			k.standDown()
-			lifted, learned = lifted || lift(h.standing(), f) == nil, netplan.Learned{}
+			lifted, learned = lifted || lift(h.leftover(), f) == nil, netplan.Learned{}
 			return k.pause()
 		}
 		beside, lifted = onlooker{}, false
@@ -70,7 +70,7 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 }
 
 // lift takes down the guards of a device that has gone over to userspace. It leaves another member's.
-func lift(s netplan.Standing, f netplan.Fence) error {
+func lift(s netplan.Leftover, f netplan.Fence) error {
 	if s.Position > 0 && s.Badge != netplan.Badge(f.Since) {
 		return nil
 	}

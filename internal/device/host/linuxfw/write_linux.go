@@ -87,8 +87,8 @@ func (f *Filter) fill(t *nftables.Table, chains []*chain, suffix string) (err er
 	return err
 }
 
-// StandingSuffix reads the comment by which the lasting table tells the next process which names it guards.
-func StandingSuffix() (suffix string) {
+// LeftoverSuffix reads the comment by which the lasting table tells the next process which names it guards.
+func LeftoverSuffix() (suffix string) {
 	rules, _ := new(nftables.Conn).GetRules(table(lastingTable), &nftables.Chain{Name: nameDropChain}) // there may be none
 	for _, r := range rules {
 		suffix, _ = userdata.GetString(r.UserData, userdata.TypeComment)

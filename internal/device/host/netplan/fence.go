@@ -110,8 +110,8 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	return next
 }
 
-// Standing is what an earlier process left in the kernel. It is newer than the saved fence if the disk was full, or has been restored.
-type Standing struct {
+// Leftover is what an earlier process left in the kernel. It is newer than the saved fence if the disk was full, or has been restored.
+type Leftover struct {
 	// Badge stands for the device.
 	Badge    netip.Prefix
 	Position uint64
@@ -126,7 +126,7 @@ func Badge(s policy.Since) netip.Prefix {
 }
 
 // Widen adds what f lacks only because it is older.
-func (s Standing) Widen(f Fence) Fence {
+func (s Leftover) Widen(f Fence) Fence {
 	if !f.Address.IsValid() && s.Position > 0 { // a member's guards hold more than an invitation names
 		return Fence{}
 	}

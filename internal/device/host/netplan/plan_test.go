@@ -83,7 +83,7 @@ func TestAServedSubnetsPartsAreJudgedEachByItself(t *testing.T) {
 func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
 	newer := plantest.Fence(2, 4)
 	newer.Since.Position = 5
-	restored, left := newer, netplan.Standing{Badge: netplan.Badge(newer.Since), Position: 5, Fenced: netplan.New(newer, netplan.Neighbourhood{}, netplan.Situation{}).Fenced}
+	restored, left := newer, netplan.Leftover{Badge: netplan.Badge(newer.Since), Position: 5, Fenced: netplan.New(newer, netplan.Neighbourhood{}, netplan.Situation{}).Fenced}
 	restored.Since, restored.Subnets = policy.Since{}, nil
 	if p := netplan.New(left.Widen(restored), netplan.Neighbourhood{}, netplan.Situation{}); !slices.Equal(p.Fenced, left.Fenced) || netplan.Badge(p.Since) != left.Badge || p.Since.Position != 5 {
 		t.Errorf("%+v", p)

@@ -98,8 +98,8 @@ func wantedRoutes(plan netplan.Plan, tunnel int) (wanted []netlink.Route) {
 	return wanted
 }
 
-// Standing reads the fence that an earlier process left in the routes.
-func Standing() (s netplan.Standing) {
+// Leftover reads the fence that an earlier process left in the routes.
+func Leftover() (s netplan.Leftover) {
 	routes, _ := netmon.Routes() // without them the saved fence is all that is known
 	for _, r := range routes {
 		switch {

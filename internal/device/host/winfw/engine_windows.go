@@ -97,7 +97,7 @@ func Remove() error {
 	if err := Replace(&e, nil); err != nil {
 		return err
 	}
-	return errors.Join(e.lasting.deleteSublayer(sublayer), forgetStanding())
+	return errors.Join(e.lasting.deleteSublayer(sublayer), forgetLeftover())
 }
 
 // Keys implements Table.

@@ -118,12 +118,12 @@ type Table interface {
 // Replace leaves just the wanted filters in a table. It adds from the heaviest down, and then deletes from the lightest up.
 // So wherever it stops, each packet gets the old filters' verdict or the new ones': there is neither a gap nor an outage.
 func Replace(t Table, wanted []Filter) error {
-	standing, err := t.Keys()
+	installed, err := t.Keys()
 	if err != nil {
 		return fmt.Errorf("list the filters: %w", err)
 	}
 	keep := map[Key]bool{}
-	for _, key := range standing {
+	for _, key := range installed {
 		keep[key] = false
 	}
 	for _, f := range slices.SortedStableFunc(slices.Values(wanted), func(a, b Filter) int { return cmp.Compare(b.Weight, a.Weight) }) {
@@ -135,8 +135,8 @@ func Replace(t Table, wanted []Filter) error {
 		}
 		keep[key] = true
 	}
-	slices.SortStableFunc(standing, func(a, b Key) int { return cmp.Compare(a.weight(), b.weight()) })
-	for _, key := range slices.DeleteFunc(standing, func(key Key) bool { return keep[key] }) {
+	slices.SortStableFunc(installed, func(a, b Key) int { return cmp.Compare(a.weight(), b.weight()) })
+	for _, key := range slices.DeleteFunc(installed, func(key Key) bool { return keep[key] }) {
 		if err := t.Delete(key); err != nil {
 			return fmt.Errorf("delete a filter: %w", err)
 		}

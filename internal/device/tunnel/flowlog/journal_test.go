@@ -100,19 +100,19 @@ func segment(from, to netip.Addr, sport, dport uint16, flags header.TCPFlags) []
 
 // carry judges and counts a batch from a peer's tunnel, or from this device if that is nil.
 func (c *clinic) carry(peer *roster.Member, packets ...[]byte) {
-	tally := c.Begin(c.cfg.Pass())
-	pass := &tally.Pass
+	batch := c.Begin(c.cfg.Pass())
+	pass := &batch.Pass
 	origin := func(from *roster.Member, _ netip.Prefix) bool {
 		return from == peer || from != nil && peer != nil && from.Key == peer.Key
 	}
 	for _, packet := range packets {
 		if verdict := pass.Check(packet, origin); verdict.Refusal == "" {
-			tally.Passed(&verdict, 1, len(packet))
+			batch.Passed(&verdict, 1, len(packet))
 		} else {
-			tally.Refused(peer.Key, &verdict, len(packet))
+			batch.Refused(peer.Key, &verdict, len(packet))
 		}
 	}
-	tally.End()
+	batch.End()
 }
 
 // call has the laptop call a port of the scanner.
@@ -292,8 +292,8 @@ func TestTheFileIsBounded(t *testing.T) {
 	})
 }
 
-// BenchmarkTally gives what the gate costs for each packet, with and without the journal.
-func BenchmarkTally(b *testing.B) {
+// BenchmarkBatch gives what the gate costs for each packet, with and without the journal.
+func BenchmarkBatch(b *testing.B) {
 	for _, shape := range []struct{ packets, flows int }{{1, 1}, {32, 1}, {32, 3}, {32, 32}} {
 		c := newClinic(b, "gateway")
 		var batch [][]byte

@@ -11,8 +11,8 @@ import (
 // followFor is how long a Receiver follows connections' sequence numbers after a gap, so that the next gap holds up only its own.
 const followFor = 10 * time.Second
 
-// A Tally counts messages from senders that offer repairs.
-type Tally struct {
+// Counts are of messages from senders that offer repairs.
+type Counts struct {
 	// Sent is those that were sent, Lost those that did not arrive, and Repaired those of them that came again in time.
 	Sent, Lost, Repaired uint64
 }
@@ -31,8 +31,8 @@ type Receiver struct {
 	// parity is what the peer was last asked for.
 	parity int
 	// gapAt is when the last gap was seen, or 0 if that is over followFor ago.
-	gapAt time.Duration
-	tally Tally
+	gapAt  time.Duration
+	counts Counts
 }
 
 // NewReceiver returns a Receiver that shares a Room.
@@ -73,7 +73,7 @@ func (r *Receiver) Note(now time.Duration, session uint32, opened [][]byte) [][]
 		return false
 	})
 	r.trend.sent(now, sent)
-	r.tally.Sent += uint64(sent)
+	r.counts.Sent += uint64(sent)
 	return opened
 }
 
@@ -85,7 +85,7 @@ func (r *Receiver) skip(now time.Duration, id ID, skipped uint64) int {
 	case r.gaps.open(now, id, skipped):
 		r.gapAt = now
 	default:
-		r.tally.Lost += counted
+		r.counts.Lost += counted
 	}
 	return int(counted)
 }
@@ -102,7 +102,7 @@ func (r *Receiver) spare(now time.Duration, id ID) bool {
 		x.counted, r.judged = 0, true
 	}
 	if first && x.tries > 0 {
-		r.tally.Repaired++
+		r.counts.Repaired++
 	}
 	return !first && x.tries > 0
 }
@@ -131,8 +131,8 @@ type Step struct {
 	Request bool
 	// Released holds packets behind headroom, which the gate has yet to judge.
 	Released [][]byte
-	// Tally is what has happened since the last Step.
-	Tally Tally
+	// Counts is what has happened since the last Step.
+	Counts Counts
 	// Next is when to call again, or pace.Never.
 	Next time.Duration
 }
@@ -158,7 +158,7 @@ func (r *Receiver) Step(now time.Duration) (s Step) {
 	} else {
 		r.recent.forget()
 	}
-	s.Tally, r.tally = r.tally, Tally{}
+	s.Counts, r.counts = r.counts, Counts{}
 	return s
 }
 
@@ -181,7 +181,7 @@ func (r *Receiver) repairs(now time.Duration, x *gap) bool {
 		return false
 	}
 	trip := r.queue.last.Trip
-	r.tally.Lost, r.judged = r.tally.Lost+uint64(x.missing), true
+	r.counts.Lost, r.judged = r.counts.Lost+uint64(x.missing), true
 	switch {
 	case r.queue.stands():
 		r.trend.congested(now, trip)

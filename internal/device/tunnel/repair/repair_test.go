@@ -41,7 +41,7 @@ type line struct {
 	room     Room
 	receiver *Receiver
 	stepAt   time.Duration
-	tally    Tally
+	counts   Counts
 	cameAt   map[ID]time.Duration
 	// longest is the longest that a packet of each port has been held. holes counts those that went on out of order.
 	longest        map[uint16]time.Duration
@@ -154,7 +154,7 @@ func (l *line) deliver(bufs [][]byte) {
 
 func (l *line) step() {
 	s := l.receiver.Step(l.now)
-	l.stepAt, l.tally = s.Next, Tally{l.tally.Sent + s.Tally.Sent, l.tally.Lost + s.Tally.Lost, l.tally.Repaired + s.Tally.Repaired}
+	l.stepAt, l.counts = s.Next, Counts{l.counts.Sent + s.Counts.Sent, l.counts.Lost + s.Counts.Lost, l.counts.Repaired + s.Counts.Repaired}
 	if l.deliver(s.Released); s.Request {
 		l.after(l.trip/2, nil, func() {
 			l.offer.Requested()
@@ -268,8 +268,8 @@ func TestTheFirstLossOnAPathThatWasCleanStartsRepairsAndIsNotWaitedFor(t *testin
 	if l.upload(2000); l.holes != 1 || l.longest[1] > 2*reorderWait {
 		t.Errorf("%d holes, and a wait of %v", l.holes, l.longest[1])
 	}
-	if l.upload(7000); l.holes != 1 || l.tally.Repaired != 90 {
-		t.Errorf("%d holes, and %+v", l.holes, l.tally)
+	if l.upload(7000); l.holes != 1 || l.counts.Repaired != 90 {
+		t.Errorf("%d holes, and %+v", l.holes, l.counts)
 	}
 }
 
@@ -288,8 +288,8 @@ func TestParityStartsWithLossSavesTheRoundTripAndEndsWithIt(t *testing.T) {
 	l.loses = func([]byte) bool { return false }
 	l.upload(protectedFor + 1000)
 	before = l.extra
-	if l.upload(1000); l.extra != before || l.tally.Lost != 60 || l.tally.Repaired != 60 {
-		t.Errorf("%d more messages of parity, and %+v", l.extra-before, l.tally)
+	if l.upload(1000); l.extra != before || l.counts.Lost != 60 || l.counts.Repaired != 60 {
+		t.Errorf("%d more messages of parity, and %+v", l.extra-before, l.counts)
 	}
 }
 

@@ -28,14 +28,14 @@ type Session struct {
 	ours bool
 	// made is when this end got its keys, and began the earliest that the other can have.
 	made, began time.Duration
-	tally
+	lossSample
 }
 
 func (s *Session) ends() time.Duration { return s.made + wg.RejectAfterTime }
 
-// awaitsPeer reports whether we have just asked for it, and nothing has come on it. The first packet starts its tally.
+// awaitsPeer reports whether we have just asked for it, and nothing has come on it. The first packet starts its sample.
 func (s *Session) awaitsPeer(now time.Duration) bool {
-	return s.ours && s.tallyAt.get() == 0 && now-s.made < patience
+	return s.ours && s.sampleAt.get() == 0 && now-s.made < patience
 }
 
 func (s *Session) needsRenewal(now, age time.Duration) bool {

@@ -116,8 +116,8 @@ func (s *Session) heard(now time.Duration, data bool) {
 	}
 	p.answers()
 	p.probeAnswered(s)
-	if now >= s.tallyAt.get() {
-		p.act(s.tallyLoss)
+	if now >= s.sampleAt.get() {
+		p.act(s.sampleLoss)
 	}
 	switch {
 	case data && p.owesAck(now):

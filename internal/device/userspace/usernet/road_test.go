@@ -94,9 +94,9 @@ func (r road) open(t testing.TB, seed uint64, sent *atomic.Int64, serve func(net
 	return a
 }
 
-type tally struct{ *atomic.Int64 }
+type ack struct{ *atomic.Int64 }
 
-func (t tally) Write(b []byte) (int, error) {
+func (t ack) Write(b []byte) (int, error) {
 	t.Add(int64(len(b)))
 	return len(b), nil
 }
@@ -125,7 +125,7 @@ func BenchmarkRoads(b *testing.B) {
 		var s *Stack
 		for n := range links {
 			if n%r.flows == 0 {
-				s = r.open(b, uint64(n), &sent[i], func(c net.Conn) { _, _ = io.Copy(tally{&got[i]}, c) })
+				s = r.open(b, uint64(n), &sent[i], func(c net.Conn) { _, _ = io.Copy(ack{&got[i]}, c) })
 			}
 			s := s
 			running.Go(func() {

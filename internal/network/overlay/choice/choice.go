@@ -17,7 +17,7 @@ import (
 	"qmesh/internal/network/overlay/place"
 )
 
-// Needs is what the device's standing asks of a choice.
+// Needs is what the device's footing asks of a choice.
 type Needs struct {
 	// Lost is set if too few hubs are in reach of its site, and Enlisted if its site needs any way out that it may have.
 	Lost, Enlisted bool
@@ -33,8 +33,8 @@ type Chooser struct {
 
 	plan   plan
 	border border
-	// Guests are the peers that it links to for a while.
-	Guests *Guests
+	// Transients are the peers that it links to for a while.
+	Transients *Transients
 	// Spares are a lone device's hubs but the first.
 	Spares *Spares
 }
@@ -44,8 +44,8 @@ func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place
 	pick := picker{ev: ev, peers: table, place: at}
 	return &Chooser{
 		picker: pick, hubs: list, review: review, plan: plan{isFull: load.IsFull},
-		border: border{picker: pick, hubs: list, review: review, staleUntil: column.New(&table.Slots, time.Duration(0))},
-		Guests: newGuests(pick, review), Spares: newSpares(pick, review, load.Congested),
+		border:     border{picker: pick, hubs: list, review: review, staleUntil: column.New(&table.Slots, time.Duration(0))},
+		Transients: newTransients(pick, review), Spares: newSpares(pick, review, load.Congested),
 	}
 }
 
@@ -57,17 +57,17 @@ func (c *Chooser) Choose(needs Needs) bool {
 	}
 	if plan {
 		c.plan.update(c.picker, c.hubs)
-		c.Guests.forgetSeated()
+		c.Transients.forgetSeated()
 	}
 	was := c.place.Sources
 	c.clear()
 	c.takeUsualSources(needs)
 	c.border.noteAnswer()
 	c.joinLANs()
-	c.Guests.takeFormerHubs()
+	c.Transients.takeFormerHubs()
 	c.takeWaysBack(needs)
 	c.Spares.unlink(needs.Lost)
-	c.Guests.takeVisits()
+	c.Transients.takeVisits()
 	c.setReserves()
 	for _, p := range lists.Without(c.place.Sources, was) {
 		c.peers.Prompt(p) // which tells it that it is a source
@@ -90,14 +90,14 @@ func (c *Chooser) takeUsualSources(needs Needs) {
 	switch {
 	case !c.ev.Member():
 		c.takeHubs(c.plan.order, 2)
-		c.take(peers.Guest, slices.Concat(gateways, c.shuffled(c.ev.Around.Borders)), 1) // to spare the uplink the membership
+		c.take(peers.Transient, slices.Concat(gateways, c.shuffled(c.ev.Around.Borders)), 1) // to spare the uplink the membership
 	case c.hubs.HasSelf(): // the hubs form a ring that no M-1 of them can cut, with a chord each to keep paths short
 		c.takeHubs(c.plan.order, 1)
 		c.takeHubs(c.hubs.Ring(), max((c.ev.M()+1)/2, 2))
-		c.take(peers.Guest, gateways, 1)
+		c.take(peers.Transient, gateways, 1)
 	case c.place.Voucher:
 		c.takeHubs(c.plan.order, c.ev.M())
-		c.take(peers.Guest, gateways, 1)
+		c.take(peers.Transient, gateways, 1)
 	default:
 		c.chooseAsDevice(needs)
 	}
@@ -169,7 +169,7 @@ func (c *Chooser) takeWaysBack(needs Needs) {
 		c.takeFar(peers.Keys(others, proven), 1)
 	}
 	if alone := len(others) == 0 && len(c.place.Sources) == 0; alone || c.place.Hubless() {
-		c.take(peers.Guest, c.fallback(), 3)
+		c.take(peers.Transient, c.fallback(), 3)
 	}
 }
 
@@ -196,7 +196,7 @@ func (c *Chooser) Links() directory.Links {
 		return peers.Keys(all, func(p *peers.Peer) bool { return p.Role == r && p.Answering() && !p.Bridge })
 	}
 	return directory.Links{
-		Sources:   slices.Concat(answering(peers.Reserve), peers.Keys(c.place.Sources, (*peers.Peer).Answering), answering(peers.Guest)),
+		Sources:   slices.Concat(answering(peers.Reserve), peers.Keys(c.place.Sources, (*peers.Peer).Answering), answering(peers.Transient)),
 		Followers: peers.Keys(all, c.peers.Follows),
 		Silent:    peers.Keys(all, c.missed),
 		Awaited:   peers.Keys(c.place.Far, func(p *peers.Peer) bool { return p.Best && !p.Answering() }),

@@ -122,7 +122,7 @@ func (l *Linker) steadyAfter(p *peers.Peer, enlisted bool) time.Duration {
 		return timing.Steady
 	case l.addsToBorder(p): // its neighbours' word on a hub may only be stale
 		return timing.Pass
-	case p.Role == peers.Guest, p.Best && !l.goesByRank(p):
+	case p.Role == peers.Transient, p.Best && !l.goesByRank(p):
 		return 0
 	}
 	return timing.Steady

@@ -75,7 +75,7 @@ func (s *Pusher) rises(from wire.Key) bool {
 	case p == nil, follower:
 		return true
 	}
-	sourceOnLAN := p.Role >= peers.Guest && s.ev.Near(from)
+	sourceOnLAN := p.Role >= peers.Transient && s.ev.Near(from)
 	return !sourceOnLAN
 }
 
@@ -85,7 +85,7 @@ func (s *Pusher) upwards(from wire.Key, rising bool) []wire.Key {
 		if p.Role == peers.Reserve {
 			return !s.ev.Near(from)
 		}
-		return p.Role >= peers.Guest && (rising || s.crossesBorder(from, p.Key))
+		return p.Role >= peers.Transient && (rising || s.crossesBorder(from, p.Key))
 	})
 }
 
@@ -140,7 +140,7 @@ func (s *Pusher) checkAfter(p *peers.Peer, o *order) time.Duration {
 	if s.ev.Near(p.Key) {
 		wait = timing.Round
 	}
-	if p.Role < peers.Guest { // its own check should come first
+	if p.Role < peers.Transient { // its own check should come first
 		wait = s.Turns.checkAfter(p, o, 2*wait)
 	}
 	return wait

@@ -27,7 +27,7 @@ type Uplink interface {
 	Level() datagram.Congestion
 }
 
-// A Visitor links to peers for a while, as choice.Guests does.
+// A Visitor links to peers for a while, as choice.Transients does.
 type Visitor interface {
 	Visit(p *peers.Peer, lasts time.Duration)
 	VisitEnds(*peers.Peer) time.Duration

@@ -23,15 +23,15 @@ import (
 // are seen not to have spread, it checks MostChecks, until it has been once round them.
 const LeastChecks, MostChecks = 8, 200
 
-// Standing says whether the device hears from the main part of the mesh, as standing.Judge does.
-type Standing interface {
+// Footing says whether the device hears from the main part of the mesh, as footing.Judge does.
+type Footing interface {
 	InTouch() bool
 	Unheard(now time.Duration) time.Duration
 }
 
 // Needs is what Rounds needs of the other parts.
 type Needs struct {
-	Standing
+	Footing
 	// Agreed returns the keys that have shown this device's digest.
 	Agreed func() map[wire.Key]bool
 	Poll   datagram.Poll

@@ -23,8 +23,8 @@ const (
 	PassedOver
 	// Reserve is a gateway that the tiers above follow. It is checked now and then, and keeps no note of this device.
 	Reserve
-	// Guest is linked to for the sake of what it may hold, and is not counted on.
-	Guest
+	// Transient is linked to for the sake of what it may hold, and is not counted on.
+	Transient
 	// Source is checked, and passes orders on to this device.
 	Source
 )

@@ -80,7 +80,7 @@ func (t *Table) Follows(p *Peer) bool {
 func (t *Table) FollowsOnLAN(p *Peer) bool { return t.Follows(p) && t.ev.Near(p.Key) }
 
 // Neighbour reports whether orders are pushed to a peer.
-func (t *Table) Neighbour(p *Peer) bool { return p.Linked() || p.Role >= Guest || t.Follows(p) }
+func (t *Table) Neighbour(p *Peer) bool { return p.Linked() || p.Role >= Transient || t.Follows(p) }
 
 // Calls reports whether a peer off site has lately been in touch.
 func (t *Table) Calls(p *Peer) bool { return t.ev.Now-p.LastSign() < timing.Idle && !t.ev.Near(p.Key) }
@@ -104,13 +104,15 @@ func (t *Table) NamedBy(peers []*Peer) (names datagram.HubSet) {
 	return names
 }
 
-// SetReserves names the gateways that are asked only so often, unless they are guests or sources.
+// SetReserves names the gateways that are asked only so often, unless they are transients or sources.
 func (t *Table) SetReserves(gateways []wire.Key, every time.Duration) {
 	t.reserves, t.reserveCheck = gateways, every
 }
 
 // InReserve reports whether a peer is one of those.
-func (t *Table) InReserve(p *Peer) bool { return p.Role < Guest && slices.Contains(t.reserves, p.Key) }
+func (t *Table) InReserve(p *Peer) bool {
+	return p.Role < Transient && slices.Contains(t.reserves, p.Key)
+}
 
 // Timeout is how long a peer may take to answer.
 func (t *Table) Timeout(p *Peer) time.Duration {

@@ -3,7 +3,7 @@ package search
 import (
 	"time"
 
-	"qmesh/internal/network/overlay/standing"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/timing"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // A situation is all that a search depends on.
 type situation struct {
-	standing.Verdict
+	footing.Verdict
 	Crowd
 	// These say what the device is. A lone one is no voucher, and has nobody on its LAN.
 	border, voucher, hub, lone bool
@@ -83,12 +83,12 @@ func planSearch(s situation) (_ plan, ok bool) {
 	}
 	p := s.evenly(sought)
 	switch {
-	case s.Footing >= standing.Offline: // hunt, as the uplink is free
+	case s.Footing >= footing.Offline: // hunt, as the uplink is free
 		p.usualGap = min(p.usualGap, s.offlineGap())
 	case s.sweeps():
 	case s.border:
 		p = s.watch(p)
-	case s.Alarm == standing.Calm:
+	case s.Alarm == footing.Calm:
 		p = s.assist(sought)
 	default:
 		p = s.rescue(p)
@@ -98,7 +98,7 @@ func planSearch(s situation) (_ plan, ok bool) {
 }
 
 // sweeps reports whether the device looks for every hub on its own account.
-func (s situation) sweeps() bool { return s.Footing != standing.Served || s.Alarm == standing.Warned }
+func (s situation) sweeps() bool { return s.Footing != footing.Served || s.Alarm == footing.Warned }
 
 func (s situation) reasons() reasons {
 	switch {

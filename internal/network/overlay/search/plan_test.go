@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"qmesh/internal/network/overlay/standing"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/timing"
 )
 
@@ -12,12 +12,12 @@ func TestEveryPlanSparesTheHubs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20_000 {
 		s := situation{
-			Verdict: standing.Verdict{Footing: standing.Footing(random.IntN(4)), Lost: random.IntN(2) == 0},
+			Verdict: footing.Verdict{Footing: footing.Footing(random.IntN(4)), Lost: random.IntN(2) == 0},
 			Crowd:   Crowd{Neighbours: random.IntN(1 << random.IntN(12)), Hubs: 1 + random.IntN(1<<random.IntN(8))},
 			border:  random.IntN(2) == 0, members: 1 + random.IntN(100_000),
 		}
 		if s.lone = s.border && s.Neighbours == 0; !s.border && random.IntN(2) == 0 {
-			s.Alarm = standing.Enlisted
+			s.Alarm = footing.Enlisted
 		}
 		sought := 1 + random.IntN(s.Hubs)
 		s.seek = func(reasons) int { return sought }

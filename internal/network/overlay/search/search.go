@@ -16,10 +16,10 @@ import (
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
+	"qmesh/internal/network/overlay/footing"
 	"qmesh/internal/network/overlay/hubs"
 	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/overlay/place"
-	"qmesh/internal/network/overlay/standing"
 	"qmesh/internal/network/timing"
 )
 
@@ -32,7 +32,7 @@ type Asker struct {
 	Ask, Repeat func(*peers.Peer, datagram.Way)
 }
 
-// Names says which hubs other hubs have named as silent, as standing.Names does.
+// Names says which hubs other hubs have named as silent, as footing.Names does.
 type Names interface {
 	Named(*peers.Peer) bool
 	NamedAt(*peers.Peer) time.Duration
@@ -80,7 +80,7 @@ func CrowdAt(site *place.Site, list *hubs.List) Crowd {
 }
 
 // Look asks the hub that has waited longest, if it is time.
-func (s *Searcher) Look(v standing.Verdict) {
+func (s *Searcher) Look(v footing.Verdict) {
 	s.retryPassedOver()
 	var sought []*peers.Peer
 	plan, ok := planSearch(situation{
@@ -116,8 +116,8 @@ func (s *Searcher) Look(v standing.Verdict) {
 func (s *Searcher) isSoundHub(p *peers.Peer) bool { return s.hubs.Has(p.Key) && s.peers.Sound(p) }
 
 // reasonsFor returns none for a hub that is being asked anyway.
-func (s *Searcher) reasonsFor(hub *peers.Peer, v *standing.Verdict) reasons {
-	if hub.Role >= peers.Guest || hub.Owing() {
+func (s *Searcher) reasonsFor(hub *peers.Peer, v *footing.Verdict) reasons {
+	if hub.Role >= peers.Transient || hub.Owing() {
 		return 0
 	}
 	return always |
@@ -136,7 +136,7 @@ func (r reasons) when(holds bool) reasons {
 }
 
 // turn is when a plan lets a hub be looked at.
-func (s *Searcher) turn(hub *peers.Peer, p *plan, v *standing.Verdict) time.Duration {
+func (s *Searcher) turn(hub *peers.Peer, p *plan, v *footing.Verdict) time.Duration {
 	at := hub.AskedAt() + p.round
 	if p.gap > 0 {
 		at = max(at, s.lookedAt+p.gap)
@@ -150,7 +150,7 @@ func (s *Searcher) turn(hub *peers.Peer, p *plan, v *standing.Verdict) time.Dura
 		return at
 	case s.targets.Read(hub.Slot).doubted:
 		return s.lookedAt + p.gap
-	case hub.AskedAt() < s.ev.MovedAt, !hub.Silent() && v.Footing != standing.Served: // it may well answer
+	case hub.AskedAt() < s.ev.MovedAt, !hub.Silent() && v.Footing != footing.Served: // it may well answer
 		return at
 	}
 	return max(at, min(s.lookedAt+p.usualGap, hub.AskedAt()+timing.Pass))

@@ -200,8 +200,8 @@ func (t *Table) stopped(a Answer) Fate {
 		switch told := account.Now(t.ledger, key); {
 		case t.ledger.Barred(key):
 			said, tone = append(said, "But "+told.Device+" is removed for good."), "bad"
-		case told.Standing() != "":
-			said = append(said, "But "+told.Standing()+".")
+		case told.StillSigned() != "":
+			said = append(said, "But "+told.StillSigned()+".")
 		case slices.Contains(a.Suspended, key):
 			said = append(said, told.Device+" works again. Any clinic that is cut off hears so when it is back.")
 		}

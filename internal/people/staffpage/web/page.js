@@ -31,9 +31,9 @@ function trouble(heading, error) {
 
 async function watch() {
   try {
-    const standing = await post("connection", {}, 10_000);
-    byId("whose").textContent = standing.name && `This computer is ${standing.name}`;
-    show("connection", verdict(standing));
+    const connection = await post("connection", {}, 10_000);
+    byId("whose").textContent = connection.name && `This computer is ${connection.name}`;
+    show("connection", verdict(connection));
   } catch (error) {
     show("connection", trouble("Not known", error));
     if (error instanceof Ended) return;

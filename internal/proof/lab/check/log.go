@@ -150,17 +150,17 @@ func neverLost(w *world, v *Verdict) {
 		}
 	}
 	for _, d := range survivors {
-		w.compareStanding(d, v)
+		w.compareOutlook(d, v)
 	}
 }
 
-// compareStanding holds a device to what the commands in the log, up to its head, asked for.
-func (w *world) compareStanding(d *device, v *Verdict) {
-	got, position := d.final.Standing, d.final.Position
+// compareOutlook holds a device to what the commands in the log, up to its head, asked for.
+func (w *world) compareOutlook(d *device, v *Verdict) {
+	got, position := d.final.Outlook, d.final.Position
 	if got == nil || position < w.Position || !w.listedTo(position) {
 		return
 	}
-	if want := w.regimeAt(position).standing(d); !reflect.DeepEqual(*got, want) {
+	if want := w.regimeAt(position).outlook(d); !reflect.DeepEqual(*got, want) {
 		v.breach("at position %d, %s reports %+v, and the admins' commands give %+v", position, d.Name, *got, want)
 	}
 }

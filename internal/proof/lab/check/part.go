@@ -127,9 +127,9 @@ func (p *Part) excerpt(machine int, partners map[string]bool, events []parcel) *
 
 // abridged leaves out what only a device's own machine judges.
 func abridged(e record.Event) record.Event {
-	if e.Sample != nil && e.Sample.Standing != nil {
+	if e.Sample != nil && e.Sample.Outlook != nil {
 		e.Sample = new(*e.Sample)
-		e.Sample.Standing = nil
+		e.Sample.Outlook = nil
 	}
 	return e
 }

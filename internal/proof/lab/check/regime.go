@@ -245,9 +245,9 @@ func (w *world) leases(d *device, p period) (shortest, longest time.Duration) {
 	return shortest, longest
 }
 
-// standing returns what a device should say of itself under the regime.
-func (r *regime) standing(d *device) record.Standing {
-	return record.Standing{
+// outlook returns what a device should say of itself under the regime.
+func (r *regime) outlook(d *device) record.Outlook {
+	return record.Outlook{
 		Admins: r.admins, K: r.k, V: len(r.vouchers), M: r.m(), Q: r.q(), Lease: r.lease.Round(time.Millisecond),
 		Voucher: r.vouches(d), Networks: with(r.profile(d).networks),
 	}

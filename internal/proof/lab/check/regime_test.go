@@ -87,7 +87,7 @@ func reformedStory() *story {
 	s.flow("b-2", "b-gateway", 0, 60, 102, 200)
 	s.add(200, record.Ended, "", record.Event{})
 	for _, name := range members {
-		s.add(200.1, record.Sampled, name, record.Event{Sample: &record.Sample{Label: record.Final, Position: 12, Head: "a00007", Standing: &record.Standing{
+		s.add(200.1, record.Sampled, name, record.Event{Sample: &record.Sample{Label: record.Final, Position: 12, Head: "a00007", Outlook: &record.Outlook{
 			Admins: strings.Fields(office), K: 3, V: 4, M: 2, Q: 3, Lease: 10 * time.Second,
 			Voucher: name == "b-1" || name[2:] == "gateway" && name[0] != 'b', Networks: []string{name[:1]},
 		}}})
@@ -155,9 +155,9 @@ func TestVerdictsStillFailAfterAReform(t *testing.T) {
 		}},
 		{OneChain, "other members at one head", func(s *story) { final(s).Members = "seven" }},
 		{NeverLost, "a saved entry that is never sealed", func(s *story) { final(s).Saved = 13 }},
-		{NeverLost, "a retired admin still listed", func(s *story) { final(s).Standing.Admins = []string{"admin1", "admin2", "admin3"} }},
-		{NeverLost, "a quorum that was not raised", func(s *story) { final(s).Standing.K = 2 }},
-		{NeverLost, "a retired voucher still in office", func(s *story) { s.find(record.Sampled, "b-gateway").Sample.Standing.Voucher = true }},
+		{NeverLost, "a retired admin still listed", func(s *story) { final(s).Outlook.Admins = []string{"admin1", "admin2", "admin3"} }},
+		{NeverLost, "a quorum that was not raised", func(s *story) { final(s).Outlook.K = 2 }},
+		{NeverLost, "a retired voucher still in office", func(s *story) { s.find(record.Sampled, "b-gateway").Sample.Outlook.Voucher = true }},
 		{Freeze, "blame for an admin whose key was not lent", func(s *story) {
 			s.lend(1, "admin2")
 			s.add(150, record.Frozen, "b-2", record.Event{Text: "admin3 signed twice"})

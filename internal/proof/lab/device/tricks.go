@@ -105,7 +105,7 @@ func (t *trickster) trace(d *daemon.Daemon, self, to wire.Key, body []byte) {
 	}
 	switch m := liar.Open(body); {
 	case m.Lease != nil && m.Lease.Reply != nil && m.Lease.Reply.Grant.Voucher == self:
-		e.Kind, e.Position = Granted, m.Lease.Reply.Grant.Standing.Position
+		e.Kind, e.Position = Granted, m.Lease.Reply.Grant.Frontier.Position
 		t.recorder.add(e)
 	case m.Seal != nil:
 		for kind, vote := range map[record.Kind]*seal.Vote{Echoed: m.Seal.Echo, Committed: m.Seal.Commit} {

@@ -240,8 +240,8 @@ type Sample struct {
 	Waiting map[string][]string `json:"waiting,omitzero"`
 	// Present names those of the devices that the run added or removed that are members.
 	Present []string `json:"present,omitzero"`
-	// Standing is set in the final samples of members.
-	Standing *Standing `json:"standing,omitzero"`
+	// Outlook is set in the final samples of members.
+	Outlook *Outlook `json:"standing,omitzero"`
 
 	// These count from the start of the process.
 	Handshakes   uint64 `json:"handshakes,omitzero"`
@@ -257,8 +257,8 @@ type Sample struct {
 	Peak uint64 `json:"peak,omitzero"`
 }
 
-// A Standing is what a device says of the organisation, and of its own place in it. Its lists are sorted.
-type Standing struct {
+// An Outlook is what a device says of the organisation, and of its own place in it. Its lists are sorted.
+type Outlook struct {
 	Admins   []string      `json:"admins"`
 	K        int           `json:"k"`
 	V        int           `json:"v"`

@@ -12,17 +12,17 @@ import (
 	"qmesh/internal/proof/sim/simnet"
 )
 
-// A tally counts bytes by purpose.
-type tally [purposes]float64
+// A volume counts bytes by purpose.
+type volume [purposes]float64
 
-func (t tally) control() (bytes float64) {
+func (t volume) control() (bytes float64) {
 	for _, n := range t {
 		bytes += n
 	}
 	return bytes - t[Tunnels]
 }
 
-func (t tally) since(earlier tally) tally {
+func (t volume) since(earlier volume) volume {
 	for p := range t {
 		t[p] -= earlier[p]
 	}
@@ -30,7 +30,7 @@ func (t tally) since(earlier tally) tally {
 }
 
 // String names the largest parts.
-func (t tally) String() string {
+func (t volume) String() string {
 	var parts []Purpose
 	for p := range purposes {
 		if p != Tunnels && t[p] > t.control()/20 {
@@ -50,17 +50,17 @@ type meter struct {
 	name   string
 	class  Class
 	budget Budget
-	total  tally
+	total  volume
 	// idle is its control bytes a second before the first fault.
 	idle float64
 	// debt is what it has carried beyond its budget's rate, since it last had none at clearAt.
 	debt, sampled float64
 	clearAt       time.Duration
-	atClear       tally
+	atClear       volume
 	// recent holds sampled for each of the last seconds.
 	recent [10]float64
 	// mark is total at the start of a count.
-	mark tally
+	mark volume
 }
 
 // load watches the uplinks and the processors.
@@ -74,7 +74,7 @@ type load struct {
 	changes, unsettled int
 	// measured is set once the idle levels are known.
 	measured bool
-	traced   tally
+	traced   volume
 }
 
 func (w *world) watchLoad() {
@@ -141,7 +141,7 @@ func (w *world) sample() {
 
 // traceLoad shows the hubs' load since it was last called.
 func (w *world) traceLoad() {
-	var total tally
+	var total volume
 	for p, cost := range w.Costs[Hub].Of {
 		total[p] = float64(cost.Bytes) / float64(len(w.hubs))
 	}
@@ -209,7 +209,7 @@ func (w *world) measureIdle() {
 func (w *world) changed() {
 	began := w.net.Now()
 	w.calmAt, w.whole = began, false
-	if len(w.standing) > 0 {
+	if len(w.unhealed) > 0 {
 		w.calmAt = simnet.Never
 	}
 	w.changes++
@@ -232,13 +232,13 @@ func (w *world) changed() {
 func (w *world) checkSteady(changedAt time.Duration) {
 	since := fmt.Sprintf("%v after the change at %v", w.net.Now()-changedAt, changedAt.Round(ms))
 	for _, m := range w.meters {
-		if len(w.standing) > 0 {
+		if len(w.unhealed) > 0 {
 			w.checkRate(m, since)
 		} else {
 			w.checkCalm(m, m.idle, since)
 		}
 	}
-	if len(w.standing) == 0 {
+	if len(w.unhealed) == 0 {
 		w.Calms, w.unsettled = w.Calms+1, 0
 	}
 }

@@ -152,7 +152,7 @@ func spread(took map[*Seat]time.Duration, fits func(*Seat) bool) string {
 
 // hubLoads describes what the hubs have carried since the mark, times scale.
 func (w *world) hubLoads(scale float64) string {
-	var loads []tally
+	var loads []volume
 	for _, hub := range w.hubs {
 		m := w.meter(hub.Host.Site())
 		load := m.total.since(m.mark)
@@ -161,7 +161,7 @@ func (w *world) hubLoads(scale float64) string {
 		}
 		loads = append(loads, load)
 	}
-	slices.SortFunc(loads, func(a, b tally) int { return cmp.Compare(a.control(), b.control()) })
+	slices.SortFunc(loads, func(a, b volume) int { return cmp.Compare(a.control(), b.control()) })
 	return fmt.Sprintf("the busiest hub carried %v, and the median one %v", loads[len(loads)-1], loads[len(loads)/2])
 }
 

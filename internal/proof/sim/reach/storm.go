@@ -11,7 +11,7 @@ import (
 
 // troubles holds the faults that are in force.
 type troubles struct {
-	standing []*trouble
+	unhealed []*trouble
 	// notedAt is when one last began, eased or ended.
 	notedAt time.Duration
 }
@@ -66,7 +66,7 @@ func (w *world) thinHubs() {
 
 // healAll ends every fault, and waits for the mesh to recover.
 func (w *world) healAll() {
-	for len(w.standing) > 0 {
+	for len(w.unhealed) > 0 {
 		w.heal(0)
 	}
 	w.await()
@@ -115,12 +115,12 @@ func (w *world) order() {
 
 // change strikes with a new fault, or heals one in whole or in part.
 func (w *world) change() {
-	partial := some(w.random, w.standing, 1, func(t *trouble) bool { return t.ease != nil })
+	partial := some(w.random, w.unhealed, 1, func(t *trouble) bool { return t.ease != nil })
 	switch {
 	case len(partial) > 0 && w.chance(0.6):
 		w.note("heal in part", partial[0].ease())
-	case len(w.standing) > 0 && w.chance(0.3):
-		w.heal(w.random.IntN(len(w.standing)))
+	case len(w.unhealed) > 0 && w.chance(0.3):
+		w.heal(w.random.IntN(len(w.unhealed)))
 	default:
 		w.strike(oneOf(w.random, faults...))
 	}
@@ -129,15 +129,15 @@ func (w *world) change() {
 func (w *world) strike(f fault) {
 	t := f.strike(w)
 	if t.undo != nil {
-		w.standing = append(w.standing, &t)
+		w.unhealed = append(w.unhealed, &t)
 	}
 	t.name = fmt.Sprint(f.kind, " ", t.name)
 	w.note(f.kind, t.name)
 }
 
 func (w *world) heal(i int) {
-	t := w.standing[i]
-	w.standing = slices.Delete(w.standing, i, i+1)
+	t := w.unhealed[i]
+	w.unhealed = slices.Delete(w.unhealed, i, i+1)
 	t.undo()
 	w.note("heal", "heal: "+t.name)
 }

@@ -21,14 +21,14 @@ import (
 
 const quarantineNotice = "this device is in quarantine, and has no tunnels, because an admin has signed its removal; if that is a mistake, tell the admins"
 
-// Guests share these limits, which keep any of them from occupying the replica or the disk.
+// Ordinary users share these limits, which keep any of them from occupying the replica or the disk.
 const (
-	guestBurst = 20
-	guestEvery = 2 * time.Second
+	userBurst = 20
+	userEvery = 2 * time.Second
 )
 
-// Of a device's open reports, one guest may file so many, and none the last, which is left to the daemon's owner.
-const guestReports = 3
+// Of a device's open reports, one ordinary user may file so many, and none the last, which is left to the daemon's owner.
+const userReports = 3
 
 // A reception serves the other users of this machine.
 type reception struct {
@@ -43,18 +43,18 @@ type reception struct {
 	filers map[wire.Hash]api.User
 }
 
-func (d *Daemon) receiveGuests() {
-	l, err := api.ListenForGuests(d.cfg.Dir)
+func (d *Daemon) receiveUsers() {
+	l, err := api.ListenForUsers(d.cfg.Dir)
 	if err != nil {
 		if !errors.Is(err, errors.ErrUnsupported) {
 			d.cfg.Logger.Warn("other users of this machine can report no theft, and will not be told of a lapse", "cause", err)
 		}
 		return
 	}
-	d.closers = append(d.closers, api.ServeGuests(l, &reception{daemon: d, limiter: guestLimiter(), searches: guestLimiter()}))
+	d.closers = append(d.closers, api.ServeUsers(l, &reception{daemon: d, limiter: userLimiter(), searches: userLimiter()}))
 }
 
-func guestLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(guestEvery), guestBurst) }
+func userLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(userEvery), userBurst) }
 
 var errCrowded = fmt.Errorf("%w: this machine's users have asked too much; try again in a minute, or use %s or another computer", wire.ErrRateLimited, api.Elevation)
 
@@ -69,7 +69,7 @@ func (r *reception) Report(ctx context.Context, q api.ReportQuery) (api.Filed, e
 	return api.Filed{Report: report, Linked: len(r.daemon.mesh.Peers()) > 0}, err
 }
 
-// file keeps any one guest, and all of them together, from using up the device's reports.
+// file keeps any one ordinary user, and all of them together, from using up the device's reports.
 func (r *reception) file(ctx context.Context, q api.ReportQuery) (api.Report, error) {
 	r.filing.Lock()
 	defer r.filing.Unlock()
@@ -83,7 +83,7 @@ func (r *reception) file(ctx context.Context, q api.ReportQuery) (api.Report, er
 				}
 			}
 		}
-		if own >= guestReports || len(open) >= reports.Quota-1 {
+		if own >= userReports || len(open) >= reports.Quota-1 {
 			return fmt.Errorf("%w: %d reports from this computer wait for the admins, so nothing was sent; use %s or another computer, or phone an admin", reports.ErrQuota, len(open), api.Elevation)
 		}
 		admitted = known
@@ -155,8 +155,8 @@ func (r *reception) Connection(ctx context.Context) (api.Connection, error) {
 
 func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outcome, error) {
 	switch {
-	case len(lines) > api.MaxGuestOrders:
-		return api.Outcome{}, fmt.Errorf("%w: more than %d orders; import fewer at a time, or use %s", wire.ErrOversized, api.MaxGuestOrders, api.Elevation)
+	case len(lines) > api.MaxUserOrders:
+		return api.Outcome{}, fmt.Errorf("%w: more than %d orders; import fewer at a time, or use %s", wire.ErrOversized, api.MaxUserOrders, api.Elevation)
 	case !r.limiter.Allow():
 		return api.Outcome{}, errCrowded
 	}

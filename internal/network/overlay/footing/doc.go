@@ -1,6 +1,6 @@
-// Package standing judges how well a device's sources serve it, whether it is in
+// Package footing judges how well a device's sources serve it, whether it is in
 // the main part of the mesh, and which hubs its followers should look for.
-package standing
+package footing
 
 import (
 	"bytes"

@@ -12,20 +12,20 @@ import (
 // longAgo precedes every clock reading, and leaves room for arithmetic.
 const longAgo = time.Duration(math.MinInt64 / 4)
 
-// A tally holds the latest moment that each voucher has vouched for.
-type tally map[wire.Key]time.Duration
+// A latest map holds the last moment that each voucher has vouched for.
+type latest map[wire.Key]time.Duration
 
-func (t tally) at(voucher wire.Key) time.Duration {
+func (t latest) at(voucher wire.Key) time.Duration {
 	if at, ok := t[voucher]; ok {
 		return at
 	}
 	return longAgo
 }
 
-func (t tally) raise(voucher wire.Key, at time.Duration) { t[voucher] = max(t.at(voucher), at) }
+func (t latest) raise(voucher wire.Key, at time.Duration) { t[voucher] = max(t.at(voucher), at) }
 
 // nth returns the latest moment that n vouchers have all vouched for.
-func (t tally) nth(n int) time.Duration {
+func (t latest) nth(n int) time.Duration {
 	if n < 1 || n > len(t) {
 		return longAgo
 	}
@@ -33,7 +33,7 @@ func (t tally) nth(n int) time.Duration {
 }
 
 // keep forgets the keys that no longer count.
-func (t tally) keep(counts func(wire.Key) bool) {
+func (t latest) keep(counts func(wire.Key) bool) {
 	maps.DeleteFunc(t, func(k wire.Key, _ time.Duration) bool { return !counts(k) })
 }
 
@@ -42,7 +42,7 @@ type word struct {
 	voucher  wire.Key
 	made     time.Duration
 	age      time.Duration
-	standing Standing
+	frontier Frontier
 }
 
 // A backlog keeps words until the device holds what they name. For each voucher
@@ -67,10 +67,10 @@ func (b backlog) release(f *Facts) (words []word) {
 		switch pair := b[voucher]; {
 		case !f.counts(voucher):
 			delete(b, voucher)
-		case f.holds(pair[1].standing):
+		case f.holds(pair[1].frontier):
 			words = append(words, pair[1])
 			delete(b, voucher)
-		case f.holds(pair[0].standing):
+		case f.holds(pair[0].frontier):
 			words = append(words, pair[0])
 			b[voucher] = [2]word{pair[1], pair[1]}
 		}

@@ -10,8 +10,8 @@ import (
 	"qmesh/internal/core/visits"
 )
 
-// A Tally sums one batch's packets by flow, so that the journal is locked once for the batch.
-type Tally struct {
+// A Batch sums one batch's packets by flow, so that the journal is locked once for the batch.
+type Batch struct {
 	// Pass judges the batch. It lies here because a pointer to it would put it on the heap for each batch.
 	Pass    policy.Pass
 	journal *Journal
@@ -29,21 +29,21 @@ type sum struct {
 }
 
 // Begin starts to count a batch. Call End after its last packet.
-func (j *Journal) Begin(pass policy.Pass) Tally { return Tally{journal: j, Pass: pass} }
+func (j *Journal) Begin(pass policy.Pass) Batch { return Batch{journal: j, Pass: pass} }
 
 // Passed counts the packet that the gate has just let through, with the rest of its train.
-func (t *Tally) Passed(verdict *policy.Verdict, packets, size int) {
+func (t *Batch) Passed(verdict *policy.Verdict, packets, size int) {
 	t.count(verdict.From, verdict.To, false, packets, size)
 }
 
 // Refused counts the packet from a peer's tunnel that the gate has just stopped.
-func (t *Tally) Refused(peer wire.Key, verdict *policy.Verdict, size int) {
+func (t *Batch) Refused(peer wire.Key, verdict *policy.Verdict, size int) {
 	if from, ok := t.Pass.Layout().Roster.Member(peer); ok && verdict.Refusal != wire.ErrMalformed {
 		t.count(from, nil, true, 1, size)
 	}
 }
 
-func (t *Tally) count(from, to *roster.Member, refused bool, packets, size int) {
+func (t *Batch) count(from, to *roster.Member, refused bool, packets, size int) {
 	usage := t.Pass.Usage()
 	for i := t.used - 1; i >= 0; i-- {
 		if s := &t.sums[i]; s.Usage == *usage && s.refused == refused {
@@ -59,7 +59,7 @@ func (t *Tally) count(from, to *roster.Member, refused bool, packets, size int) 
 }
 
 // End hands the sums to the journal. It never waits for the disk.
-func (t *Tally) End() {
+func (t *Batch) End() {
 	if t.used == 0 {
 		return
 	}

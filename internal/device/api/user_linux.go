@@ -9,25 +9,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// guestSocket names an abstract socket, which needs no directory that others can enter.
-func guestSocket(dir string) (name string, owner uint32, err error) {
+// userSocket names an abstract socket, which needs no directory that others can enter.
+func userSocket(dir string) (name string, owner uint32, err error) {
 	var info unix.Stat_t
 	err = unix.Stat(dir, &info)
 	return fmt.Sprintf("@qmesh/%x/%x", info.Dev, info.Ino), info.Uid, err
 }
 
-// ListenForGuests opens the socket that any user of this machine can reach.
-func ListenForGuests(dir string) (net.Listener, error) {
-	name, _, err := guestSocket(dir)
+// ListenForUsers opens the socket that any user of this machine can reach.
+func ListenForUsers(dir string) (net.Listener, error) {
+	name, _, err := userSocket(dir)
 	if err != nil {
 		return nil, err
 	}
 	return net.Listen("unix", name)
 }
 
-// dialAsGuest believes only the directory's owner and root, since anyone can take the socket's name.
-func dialAsGuest(ctx context.Context, dir string) (net.Conn, error) {
-	name, owner, err := guestSocket(dir)
+// dialAsUser believes only the directory's owner and root, since anyone can take the socket's name.
+func dialAsUser(ctx context.Context, dir string) (net.Conn, error) {
+	name, owner, err := userSocket(dir)
 	if err != nil {
 		return nil, err
 	}

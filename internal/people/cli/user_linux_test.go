@@ -14,7 +14,7 @@ import (
 	"qmesh/internal/device/api"
 )
 
-func TestAGuestGetsNothingElseAndOnlySoMuch(t *testing.T) {
+func TestAnOrdinaryUserGetsNothingElseAndOnlySoMuch(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root, to be two users")
 	}
@@ -32,7 +32,7 @@ func TestAGuestGetsNothingElseAndOnlySoMuch(t *testing.T) {
 	nurse.run("import /dev/null", "no line that starts with qmesh-order")
 
 	reception := api.Visit(filepath.Join(owner.dir, "state"))
-	_, err := reception.ImportOrders(t.Context(), make([]string, api.MaxGuestOrders+1))
+	_, err := reception.ImportOrders(t.Context(), make([]string, api.MaxUserOrders+1))
 	if !errors.Is(err, wire.ErrOversized) {
 		t.Errorf("too many lines got %v", err)
 	}

@@ -8,8 +8,8 @@ import (
 	"qmesh/internal/base/lists"
 )
 
-// A tally sums up what the rosters so far have given one source.
-type tally struct {
+// A total sums up what the rosters so far have given one source.
+type total struct {
 	// verdict holds from the position since on, and before held until there.
 	verdict verdict
 	before  []piece
@@ -24,8 +24,8 @@ type tally struct {
 	unsettled, ended string
 }
 
-// turn gives a source another verdict from a position on. A source with no tally has nothing to lose.
-func (s *sweep) turn(t *tally, position int, v verdict) {
+// turn gives a source another verdict from a position on. A source with no total has nothing to lose.
+func (s *sweep) turn(t *total, position int, v verdict) {
 	if t == nil {
 		return
 	}
@@ -37,7 +37,7 @@ func (s *sweep) turn(t *tally, position int, v verdict) {
 }
 
 // count enters the verdict that has held until a position.
-func (s *sweep) count(t *tally, until int) {
+func (s *sweep) count(t *total, until int) {
 	if same := func(a, b piece) bool { return a.span == b.span }; t.since > s.first && !slices.EqualFunc(t.before, t.verdict.pieces, same) {
 		t.explain(s.period, s.entries[t.since], fmt.Sprintf("entry %d took effect %s", t.since, s.entries[t.since]))
 	}
@@ -62,7 +62,7 @@ func (s *sweep) count(t *tally, until int) {
 	t.doubtful = t.doubtful.with(span{refusedFrom, now.until}.within(now))
 }
 
-func (t *tally) explain(period, when span, text string) {
+func (t *total) explain(period, when span, text string) {
 	if !when.within(period).empty() {
 		t.unsettled = cmp.Or(t.unsettled, text)
 	}
@@ -90,8 +90,8 @@ func merged(earlier *Device, d Device, p piece) *Device {
 
 // finish ends the sweep before a position.
 func (s *sweep) finish(end int) []Device {
-	devices := make([]*Device, 0, len(s.tallies))
-	for _, t := range s.tallies {
+	devices := make([]*Device, 0, len(s.totals))
+	for _, t := range s.totals {
 		s.count(t, end)
 		if beginning := s.entries[0]; beginning.until > s.period.from {
 			t.doubtful, t.unsettled = t.doubtful.with(beginning), cmp.Or(t.unsettled, "the log began "+beginning.String())

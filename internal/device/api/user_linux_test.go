@@ -14,14 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestAGuestBelievesOnlyTheDirectorysOwner(t *testing.T) {
+func TestAnOrdinaryUserBelievesOnlyTheDirectorysOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root, to be two users")
 	}
 	const owner, nurse = 61001, 61002
 	for listener, want := range map[uintptr]error{owner: nil, nurse: errNoReception} {
 		dir, listening := t.TempDir(), make(chan error)
-		name, _, err := guestSocket(dir)
+		name, _, err := userSocket(dir)
 		if err := errors.Join(err, os.Chown(dir, owner, owner)); err != nil {
 			t.Fatal(err)
 		}
@@ -40,7 +40,7 @@ func TestAGuestBelievesOnlyTheDirectorysOwner(t *testing.T) {
 		if err := <-listening; err != nil {
 			t.Fatal(err)
 		}
-		if conn, err := dialAsGuest(t.Context(), dir); !errors.Is(err, want) {
+		if conn, err := dialAsUser(t.Context(), dir); !errors.Is(err, want) {
 			t.Errorf("with user %d listening: %v", listener, err)
 		} else if err == nil {
 			conn.Close()
@@ -57,11 +57,11 @@ func (callers) Report(ctx context.Context, _ ReportQuery) (Filed, error) {
 
 func TestAReceptionKnowsWhoCalls(t *testing.T) {
 	dir := t.TempDir()
-	l, err := ListenForGuests(dir)
+	l, err := ListenForUsers(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ServeGuests(l, callers{}).Close()
+	defer ServeUsers(l, callers{}).Close()
 	if filed, err := Visit(dir).Report(t.Context(), ReportQuery{}); err != nil || filed.Report.Reporter != fmt.Sprint(os.Geteuid()) {
 		t.Errorf("it was called by user %s: %v", filed.Report.Reporter, err)
 	}
@@ -70,11 +70,11 @@ func TestAReceptionKnowsWhoCalls(t *testing.T) {
 func TestADaemonWithNoSocketIsNotTakenForStopped(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l, err := ListenForGuests(dir)
+	l, err := ListenForUsers(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ServeGuests(l, callers{}).Close()
+	defer ServeUsers(l, callers{}).Close()
 	if _, err := Dial(dir); !errors.Is(err, ErrNoSocket) {
 		t.Errorf("it gave %v", err)
 	}
@@ -84,16 +84,16 @@ func (callers) Notice(context.Context, WhyQuery) (NoticeFor, error) {
 	return NoticeFor{}, errors.New(strings.Repeat("long ", 1<<18))
 }
 
-func TestGuestsWhoDoNotReadLoseTheirPlaces(t *testing.T) {
+func TestUsersWhoDoNotReadLoseTheirPlaces(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l, err := ListenForGuests(dir)
+	l, err := ListenForUsers(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ServeGuests(l, callers{}).Close()
-	for range maxGuests {
-		conn, err := dialAsGuest(t.Context(), dir)
+	defer ServeUsers(l, callers{}).Close()
+	for range maxUsers {
+		conn, err := dialAsUser(t.Context(), dir)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -105,16 +105,16 @@ func TestGuestsWhoDoNotReadLoseTheirPlaces(t *testing.T) {
 	}
 }
 
-func TestOneGuestCannotTakeEveryPlace(t *testing.T) {
+func TestOneUserCannotTakeEveryPlace(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l, err := ListenForGuests(dir)
+	l, err := ListenForUsers(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ServeGuests(l, callers{}).Close()
-	for range 20 * maxGuests { // which would hold the places for 40 s
-		if conn, err := dialAsGuest(t.Context(), dir); err == nil { // the kernel's queue may be short
+	defer ServeUsers(l, callers{}).Close()
+	for range 20 * maxUsers { // which would hold the places for 40 s
+		if conn, err := dialAsUser(t.Context(), dir); err == nil { // the kernel's queue may be short
 			defer conn.Close()
 		}
 	}

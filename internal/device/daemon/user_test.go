@@ -13,20 +13,20 @@ import (
 	"qmesh/internal/device/api"
 )
 
-func TestNoGuestUsesUpADevicesReports(t *testing.T) {
+func TestNoUserUsesUpADevicesReports(t *testing.T) {
 	t.Parallel()
 	m := clinics(t)
 	d := m.up("clinic-1-device-1")
-	guests := reception{daemon: d.Daemon, limiter: rate.NewLimiter(rate.Every(guestEvery), guestBurst)}
+	users := reception{daemon: d.Daemon, limiter: rate.NewLimiter(rate.Every(userEvery), userBurst)}
 	report := func(user api.User, n int, want error) {
 		t.Helper()
 		q := api.ReportQuery{Device: fmt.Sprint("clinic-2-device-", 1+n%3), Reason: fmt.Sprint("number ", n)}
-		if _, err := guests.Report(api.WithCaller(t.Context(), user), q); !errors.Is(err, want) {
+		if _, err := users.Report(api.WithCaller(t.Context(), user), q); !errors.Is(err, want) {
 			t.Fatalf("report %d, by user %d, gave %v", n, user, err)
 		}
 	}
 	const prankster, nurse, porter = 1001, 1002, 1003
-	for n := range guestReports {
+	for n := range userReports {
 		report(prankster, n, nil)
 	}
 	report(prankster, 0, nil) // the same command again
@@ -37,16 +37,16 @@ func TestNoGuestUsesUpADevicesReports(t *testing.T) {
 	m.must(err)
 }
 
-func TestAGuestsTextIsCountedWithTheSignaturesThatWait(t *testing.T) {
+func TestAnOrdinaryUsersTextIsCountedWithTheSignaturesThatWait(t *testing.T) {
 	t.Parallel()
 	m := clinics(t)
 	gateway := m.up("clinic-1-gateway")
 	laptop := m.up("clinic-1-device-1", gateway)
-	guests := reception{daemon: laptop.Daemon, limiter: rate.NewLimiter(rate.Inf, 0)}
+	users := reception{daemon: laptop.Daemon, limiter: rate.NewLimiter(rate.Inf, 0)}
 	var same replica.Fingerprint
 	laptop.step(func(r *replica.Replica, _ clock.Time) { same = r.Fingerprint() })
 	m.whileLight(laptop, gateway, replica.Frame(replica.KindDigest, same[:]))
-	_, _ = guests.ImportOrders(t.Context(), []string{"mistyped"}) // it is refused only once the ledger has been read
+	_, _ = users.ImportOrders(t.Context(), []string{"mistyped"}) // it is refused only once the ledger has been read
 	if !laptop.attended() {
 		t.Error("it read the ledger before it had fetched what waits")
 	}

@@ -23,20 +23,20 @@ type signature struct {
 	verified bool
 }
 
-// A tally holds votes until they make a quorum. Nothing is verified before
+// A ballotBox holds votes until they make a quorum. Nothing is verified before
 // then, and then all at once, so the votes past Q cost no verification.
-type tally struct {
+type ballotBox struct {
 	votes map[motion]map[wire.Key]signature
 	cast  map[wire.Key][]motion // oldest first
 }
 
-func (t *tally) has(m motion, voucher wire.Key) bool {
+func (t *ballotBox) has(m motion, voucher wire.Key) bool {
 	_, ok := t.votes[m][voucher]
 	return ok
 }
 
 // add records a vote, and returns how many the motion has.
-func (t *tally) add(m motion, voucher wire.Key, sig wire.Sig) int {
+func (t *ballotBox) add(m motion, voucher wire.Key, sig wire.Sig) int {
 	if t.has(m, voucher) {
 		return 0
 	}
@@ -50,7 +50,7 @@ func (t *tally) add(m motion, voucher wire.Key, sig wire.Sig) int {
 	return len(t.votes[m])
 }
 
-func (t *tally) remove(m motion, voucher wire.Key) {
+func (t *ballotBox) remove(m motion, voucher wire.Key) {
 	t.cast[voucher] = slices.DeleteFunc(t.cast[voucher], func(c motion) bool { return c == m })
 	if delete(t.votes[m], voucher); len(t.votes[m]) == 0 {
 		delete(t.votes, m)
@@ -59,7 +59,7 @@ func (t *tally) remove(m motion, voucher wire.Key) {
 
 // split reports whether no ballot of a round can get a quorum of echoes, even from all who have yet to vote.
 // The honest vouchers are a quorum, so liars cannot make it true of a round in which those agree.
-func (t *tally) split(round chain.Round, set chain.VoucherSet) bool {
+func (t *ballotBox) split(round chain.Round, set chain.VoucherSet) bool {
 	voted, most := map[wire.Key]bool{}, 0
 	for m, votes := range t.votes {
 		if m.phase == chain.Echo && m.ballot.Round == round {
@@ -75,7 +75,7 @@ func (t *tally) split(round chain.Round, set chain.VoucherSet) bool {
 // certify returns a certificate if a quorum's votes are good, and drops the bad
 // ones. Each good signature is checked in at most one failed batch, so a liar
 // costs little more than the checking of its own.
-func (t *tally) certify(scope wire.Scope, set chain.VoucherSet, m motion) *chain.Certificate {
+func (t *ballotBox) certify(scope wire.Scope, set chain.VoucherSet, m motion) *chain.Certificate {
 	votes, message := t.votes[m], m.ballot.Message(scope, m.phase)
 	var claims []wire.Claim
 	for _, key := range slices.SortedFunc(maps.Keys(votes), wire.Key.Compare) {
@@ -113,10 +113,10 @@ func (v *Voucher) count(from wire.Key, phase chain.Phase, vote *Vote) {
 		return
 	}
 	m := motion{phase, b}
-	if v.tally.add(m, from, vote.Sig) < v.cfg.Set.Q {
+	if v.box.add(m, from, vote.Sig) < v.cfg.Set.Q {
 		return
 	}
-	if c := v.tally.certify(v.cfg.Scope, v.cfg.Set, m); c != nil && phase == chain.Echo {
+	if c := v.box.certify(v.cfg.Scope, v.cfg.Set, m); c != nil && phase == chain.Echo {
 		v.lock(c)
 	} else if c != nil {
 		v.seal = c

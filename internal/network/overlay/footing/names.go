@@ -1,4 +1,4 @@
-package standing
+package footing
 
 import (
 	"bytes"
