@@ -8,6 +8,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | file | question |
 |---|---|
 | **The log** | |
+| [prior-art](prior-art.md) | How do other signed logs prevent forks and rollbacks, and what did qmesh take from each? |
 | [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
 | [old-formats](old-formats.md) | What must still work in a log of formats 1 to 4, and what could be deleted? |
 | [format-6](format-6.md) | Which facts did devices guess about subnets and phones, and what can a switch truly say? |

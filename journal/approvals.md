@@ -71,7 +71,7 @@ Its vouchers are ideal, and its admins do not change.
 One more was stuck by an obstacle that the advice did not name, which is fixed. A third command is needed when a vote
 that no device held shows up in the second turn.
 
-The [simulator's landing runs](../docs/reference/simulator.md#landing) add real vouchers, certificates and changes of admins. The changes of admins mattered: 10 of the first 2,000 runs stalled for good,
+The [simulator's landing runs](../docs/reference/testing.md#simulating-the-log) add real vouchers, certificates and changes of admins. The changes of admins mattered: 10 of the first 2,000 runs stalled for good,
 by [two](bugs/admins-fight-over-a-seating.md) [faults](bugs/advice-offers-denials-that-cannot-count.md) that fixed admins could never show.
 Now 99.8% of 185,000 runs take at most two commands each, and the most that landed took four. Three stalled.
 

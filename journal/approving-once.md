@@ -10,7 +10,7 @@ With admins who answer after a day, that was every day. And a change that four a
 
 Two things had to go. An admin may sign a child without its parent (A2). And having done so it may still sign the parent (A1), or proposing would cost the queue a voter.
 
-I tried both in the model checker that the [counterexamples](../docs/reference/simulator.md#counterexamples-and-weakened-rules) came from, after adding denials to it, and the
+I tried both in the model checker that the [counterexamples](../docs/reference/testing.md#weakened-products) came from, after adding denials to it, and the
 stronger promise that k votes on an entry are as good as saved.
 
 | variant | result |

@@ -14,7 +14,7 @@ The [first guards](failing-closed.md) judged a packet by its addresses alone, an
 `status` said nothing in most of them. Names also leaked to an IPv6 resolver, and to any resolver once udev had given the bridge `qmesh-names` a MAC, which takes its carrier.
 
 An exception for each row would have left the next one. The missing rule is that a fenced address does not make a packet the mesh's: it
-also matters who began the flow, and whether this machine only passes it along a link. [The manual](../docs/reference/guards.md#the-rule) states it.
+also matters who began the flow, and whether this machine only passes it along a link. [The manual](../docs/reference/guards.md#what-is-guarded) states it.
 
 ## Telling an answer from a new flow
 

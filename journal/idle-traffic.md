@@ -103,7 +103,7 @@ With k sites behind NAT for each hub, and V vouchers, **a hub carries** the sum 
 | part | MB a day | at the co-op, with 14 hubs |
 |---|---|---|
 | its links, as a line through the first two rows | 28 + 14k | 152 |
-| [the fleet's health](../docs/guides/fleet.md), as any site | 6.4 | 6.4 |
+| [the fleet's health](../docs/guides/monitoring.md#seeing-every-site), as any site | 6.4 | 6.4 |
 | the same, relayed for its sites | at most 13k | at most 117 |
 | the same, if it is one of the five collectors | 1.3V | 184 |
 | [lease renewals](panels.md#the-cost-of-a-round), 40 rounds a day | | 3 to 6 |

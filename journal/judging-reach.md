@@ -47,7 +47,7 @@ routes in every run, so that the gap stays in sight.
 
 Of the first 600 small seeds, 22 missed. After one round of fixes, 16 of 8,000 tiny ones did, and after another, 4 of 8,000 new ones of mixed sizes.
 
-A run of 100,000 still [missed 56 times](../docs/reference/simulator.md#results), and one seed in 36 did at 140 sites. I blamed my own TCP, whose window held ten small messages and which had no lanes.
+A run of 100,000 still [missed 56 times](../docs/reference/testing.md#simulating-the-network), and one seed in 36 did at 140 sites. I blamed my own TCP, whose window held ten small messages and which had no lanes.
 With both mended, and a few changes to the routes, six of eight seeds still missed. So those look like the design's: sites with only TCP keep searching for every voucher through their one way out. That is not fixed.
 
 ## Where the judge was wrong

@@ -5,7 +5,7 @@ orders arrived. It needed to see a collapse before anyone could trust it to say 
 
 ## What was added
 
-[The manual](../docs/reference/simulator.md#reaching-every-device) has the model and the checks. These were the choices.
+[The manual](../docs/reference/testing.md#simulating-the-network) has the model and the checks. These were the choices.
 
 | question | chosen | the other way |
 |---|---|---|

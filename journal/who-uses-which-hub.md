@@ -27,7 +27,7 @@ Before format 6 the holders keep the order of release 66a9f5b0, since either rel
 
 ## One link
 
-A lone device still checks M+1 hubs, so an order needs nothing new. But the link carries the log, and its hub may lie or die. [The rules](../docs/design/links.md#a-lone-device-has-one-link) go by the length of the other hubs' logs.
+A lone device still checks M+1 hubs, so an order needs nothing new. But the link carries the log, and its hub may lie or die. [The rules](../docs/design/links.md#who-links-to-whom) go by the length of the other hubs' logs.
 
 - **The length alone was not enough.** An admin's signature on a laptop would reach only the liar, and no length shows that. A device at which somebody works therefore links to all its hubs.
 - **The wait is 5 s, and not a round trip.** A large entry is slow everywhere at once, and a short wait would add a handshake for every laptop just then.

@@ -1,7 +1,7 @@
 # A Windows service, with no Windows machine
 
 **Problem.** Most of the co-op's laptops run Windows, and qmesh had only been compiled for it. Under Wine it could not be a service, lost its lease at every restart, and gave other users no way to report a theft.
-Nothing below has run on real Windows. Where it says what Windows does, that is from Microsoft's interfaces as we know them, and [the checklist](../docs/guides/windows.md#checklist-for-the-first-real-machine) tests it.
+Nothing below has run on real Windows. Where it says what Windows does, that is from Microsoft's interfaces as we know them, and [the checklist](../packaging/msi/README.md) tests it.
 
 ## Which boot is this?
 

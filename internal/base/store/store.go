@@ -1,5 +1,3 @@
-// Package store keeps a device's durable state: its identity, written once,
-// and an ordered map that is changed in atomic batches.
 package store
 
 import (

@@ -1,5 +1,3 @@
-// Package wire holds what every signed or stored object shares: the canonical
-// encoding, keys, signatures and the named reasons for refusing input.
 package wire
 
 import (

@@ -15,7 +15,19 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// An Action is one thing that a change does. Only Type is always set. docs/reference/commands.md lists the types.
+// An Action is one thing that a change does. Only Type is always set. Scripts rely on these types and fields:
+//
+//   - add-device: networks, tags, routes, owner, expires, a phone's gateway, and the key that it replaces.
+//   - tag, untag, join-network, leave-network, add-route, remove-route: value.
+//   - set-owner, set-expiry, move-phone, add-standby: owner, expires or gateway, which is absent if it was taken away.
+//   - add-rule, remove-rule, add-range, add-network, open-network, close-network: networks, and the rule or range as value. A
+//     network that is closed allows only the rules that follow.
+//   - add-delegation: tags, networks, expires, and the value remove-only.
+//   - set-format, set-quorum, set-m, set-lease, set-suffix, set-quarantine, cancel-change: value.
+//   - remove-device, release-device, remove-delegation, add-voucher, remove-voucher, add-hub, remove-hub, add-admin,
+//     remove-admin, pardon-admin, seat-admins, add-desk, clear-panel, add-to-panel, keep-former-quorum, close-former-quorum,
+//     rotate-secret: at most a name and a key.
+//   - unrecorded: only not_as_written, for a part that the entry does not name.
 type Action struct {
 	Type string `json:"type"`
 	// Name and Key are those of the device, admin or delegate.

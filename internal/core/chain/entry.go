@@ -1,10 +1,3 @@
-// Package chain defines the membership log's signed objects and verifies them.
-//
-// A [Ledger] is one party's verified knowledge of the log. Everything enters it
-// through [Ledger.Add], so a device, an admin's tool and the simulator all
-// judge input by the same code. The package does no I/O, reads no clock and
-// draws no random numbers. docs/design/protocol.md states the rules (A1 to A6, V1 to
-// V6) that the comments here refer to.
 package chain
 
 import (

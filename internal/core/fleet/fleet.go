@@ -3,7 +3,7 @@
 // Each site gives its pulse to the same few vouchers, the collectors, and a voucher gets back what has changed.
 // It believes only what M collectors say, so liars can neither hide a dark site nor darken a healthy one.
 //
-// It does no I/O and reads no clock. The caller makes one call at a time. docs/guides/fleet.md gives the rules.
+// It does no I/O and reads no clock. The caller makes one call at a time. journal/seeing-the-fleet.md gives the reasons.
 package fleet
 
 import (

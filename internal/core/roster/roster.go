@@ -1,6 +1,3 @@
-// Package roster is the membership after one entry of the log: devices,
-// networks, rules, admins and vouchers, and how a change alters them. It is
-// pure, and a Roster is immutable, so any goroutine may read one.
 package roster
 
 import (

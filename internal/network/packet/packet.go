@@ -1,4 +1,11 @@
-// Package packet holds the formats of what crosses a device's port. docs/design/networking.md lists them.
+// Package packet holds the formats of what crosses a device's port.
+//
+// A message is its type, the sender's key (32 bytes), a nonce (12), and then a channel (1) and a body under
+// ChaCha20-Poly1305. Its key is HKDF-SHA-256 of X25519 between the two device keys, salted with the log's id and both keys.
+// Its nonce starts with 0xa0 plus the lane, and in a removal the next two bytes are the ticket.
+//
+// Between a hub and a stock phone's gateway, a packet starts with 4 and 0x50. Then come a kind (1), a zero (1), the phone's
+// mesh address (4) and the body.
 package packet
 
 import (

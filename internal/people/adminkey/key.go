@@ -1,5 +1,3 @@
-// Package adminkey keeps what an admin holds outside the mesh: a signing key,
-// as an OpenSSH Ed25519 file or in ssh-agent, and the record of its votes.
 package adminkey
 
 import (

@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// The limits that excuse a run from recovering. docs/reference/simulator.md gives the argument
+// The limits that excuse a run from recovering. docs/reference/limits.md gives the argument
 // for each. They are judged from who signed what, and not by the signer's code.
 const (
 	noQuorum   = "too few admins are left"

@@ -5,7 +5,7 @@
 //
 // A seed fixes everything: the organisation, which faults may occur, and each
 // delay. A run has a stormy part, during which the promises are checked after
-// every step, and a calm one, in which a new change must land. docs/reference/simulator.md
+// every step, and a calm one, in which a new change must land. docs/reference/testing.md
 // lists the checks and the commands.
 package sim
 

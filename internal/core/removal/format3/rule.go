@@ -1,9 +1,3 @@
-// Package format3 is the rule that says which signatures remove a device in a log that has not switched to format 4.
-//
-// Such a signature does not say under which admins it was given. Handovers, dates, strikes and qualifiers each make up for a
-// part of that. Released devices obey this rule and stored hashes commit to it, so it must not change.
-//
-// The package keeps no state. Packages chain, signer and account each connect it to their own in files named format3*.go.
 package format3
 
 import (

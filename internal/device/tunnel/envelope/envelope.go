@@ -2,6 +2,15 @@
 //
 // Each is a CBOR map whose first two fields are the version and the kind. A receiver ignores fields that it does
 // not know. Release 66a9f5b0 refuses them, so a new field may go only to a peer whose Features ask for it.
+//
+// The tunnel is standard WireGuard with three additions, which stock phones never see:
+//
+//   - Two daemons whose processors have AES instructions use AES-256-GCM. The initiator offers it by ending the handshake's
+//     timestamp in 00 00 01, and the responder accepts with the payload 01.
+//   - Handshakes travel in an envelope, as a message of package packet. The envelopes name the newest group secret that both
+//     ends hold. The preshared key is HKDF-SHA-256 of that secret and both keys.
+//   - Daemons repair losses on far paths. The sender's gate judges a packet again before it is repeated or its parity leaves,
+//     and the receiver's gate judges it when it is delivered.
 package envelope
 
 import (

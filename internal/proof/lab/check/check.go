@@ -1,6 +1,3 @@
-// Package check judges the record of a run against the promises, and takes its
-// figures. It imports nothing of the product. Who was connected, who approved
-// what and which packets arrived all come from what the lab did and its clients saw.
 package check
 
 import (

@@ -2,6 +2,36 @@
 
 // Package swarm plays a scenario of up to 130,000 devices on one machine. Hubs are whole daemons. The other devices are
 // packed into a few processes, and run the product's replica, links and port. All follow a lockstep clock.
+//
+// A device is also a whole daemon if the scenario pauses it, or gives it threads, cores or cpu. A whole daemon with none of
+// those counts as having two cores. The clock waits whenever the machine falls 5 ms behind.
+//
+// The devices start within 2 s. The steps begin once all have a lease, or after --patience. The swarm plays remove, kill,
+// start, pause, resume, sample and the steps that change the network. It ignores a thief's packets, and refuses any other
+// step.
+//
+// The first phase is "start", and each sample step begins another. A run fails if:
+//
+//   - A figure passes one of those limits, a removal's within, the scenario's limits.cut_off, or the promised 30 s.
+//   - A device never gets a lease, or a connected device never bars a key.
+//   - A timer runs 20 ms late, or the machine drops a datagram on its way to a pack. The figures are then void.
+//   - The processes hold more than --memory.
+//
+// # What it does not show
+//
+//   - Tunnels. No device carries traffic, so hubs relay none and look up no addresses for it. A packed device with a flow
+//     only checks its neighbours as a busy one does.
+//   - The promises. A cut-off ends when the device's view bars the key. No packet tests the gate, no device lies, and the
+//     lab's checker does not run.
+//   - Admins. A removal reaches one desk with all its signatures, in an entry that was made before the run.
+//   - A packed device's costs. It shares its membership and its verified signatures with its pack, has no disk, and sends no
+//     health reports. A slow laptop or an overloaded gateway needs cpu.
+//   - QUIC on a LAN. Two packed neighbours link by a pipe, unless a step kills, moves or partitions one of them. Every other
+//     link is the product's.
+//   - Threads and disks. A hub runs one thread, and is charged as if its work spread perfectly over its cores. Its syncs seem
+//     faster whenever the clock is slow.
+//   - Small differences. Each hop may be up to 5 ms late. A hub's processor time includes the emulated network, and grows
+//     when other work shares its core.
 package swarm
 
 import (

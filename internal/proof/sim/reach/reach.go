@@ -23,14 +23,20 @@ const bootTime, warmUp = 10 * time.Second, 45 * time.Second
 // A Check is something that a run requires.
 type Check string
 
-// The checks. docs/reference/simulator.md describes them.
+// The checks.
 const (
-	CutOff     Check = "cut-off"
-	Recovery   Check = "recovery"
-	Leased     Check = "leased"
-	Sealed     Check = "sealed"
-	SiteLoad   Check = "site-load"
-	HubLoad    Check = "hub-load"
+	// CutOff requires each order to reach each connected device within overlay.Bound.
+	CutOff Check = "cut-off"
+	// Recovery requires each uplink to be back to about twice its idle traffic, 10 s after the faults end.
+	Recovery Check = "recovery"
+	// Leased and Sealed require every device to have a lease and every entry, 20 s after the faults end.
+	Leased Check = "leased"
+	Sealed Check = "sealed"
+	// SiteLoad lets a site's control traffic take 250 kB in a burst, 30 kbit/s above idle, and a little for each removal.
+	// HubLoad lets a hub spend its share of that for every site.
+	SiteLoad Check = "site-load"
+	HubLoad  Check = "hub-load"
+	// NATEntries allows a site 300 entries in its NAT. A large site that is lost gets three for each device and hub, up to 5,200.
 	NATEntries Check = "nat-entries"
 	NoCrash    Check = "no-crash"
 )

@@ -38,7 +38,7 @@ func passes(t *testing.T, seeds uint64, o Options, checks ...Check) Summary {
 func TestOrdersReachEveryConnectedDevice(t *testing.T) {
 	t.Parallel()
 	for size, seeds := range map[Size]uint64{Tiny: 150, Small: 10} {
-		// docs/reference/simulator.md lists the checks on load that seeds still miss.
+		// journal/keeping-to-budgets.md lists the checks on load that seeds still miss.
 		s := passes(t, seeds, Options{Size: size}, CutOff, Recovery, Leased, Sealed, NATEntries, NoCrash)
 		if s.Waits[Searched][0].Count == 0 || s.Flows.Count == 0 {
 			t.Errorf("%s: no route was searched for, or no tunnel timed", size)
