@@ -15,7 +15,7 @@ A directory names those who are there. So a leaver looks just like a row that an
 
 The memory is a file beside the delegate's key. The log was no place for it: it would put every employee's name on every laptop.
 A lost memory fails safe for care, and silently keeps whoever left meanwhile. Refusing to start without one would have needed a flag at every first run, which a timer would then carry for ever.
-One rule covers it: **the admins hear once of each owner whom the directory has never had.** That also catches a restored memory, and a helpdesk's typing mistake, which keeps a leaver just as well.
+One rule covers it: **the admins hear of each owner whom the directory has never had.** That also catches a restored memory, and a helpdesk's typing mistake, which keeps a leaver just as well.
 
 Disabled accounts hid a trap. Active Directory's accounts are often made, disabled, before a first day, and the laptop is enrolled that week. So an account that appears disabled has not left. The first run cannot know, and takes those that own devices for leavers, under the limits.
 
@@ -56,9 +56,9 @@ The override is the id of a plan, and not `--force`, which would end up in the t
 | The exit code, and the journal | Nobody reads the journal of a timer that has worked for a year |
 | The webhook of the sync's own daemon | Most daemons have none, so the default would be silence |
 | A report | It names a device, and approving it removes that device |
-| **An alert signed by the delegate, and flooded** | Kept. There is one for each delegate, so a device holds at most 16, in memory. A healthy mesh sends none |
+| **An alert signed by the delegate, and flooded** | Kept. There is one for each delegate, so a device holds at most 16 |
 
-A heartbeat would also catch a sync machine that is dead. It would flood every device every 15 minutes to say that nothing is wrong, and was not built.
+A heartbeat [came later](#a-sync-that-has-stopped).
 
 ## Uses
 
@@ -79,3 +79,32 @@ Asking for one device as a probe was the first idea. A device that the agents re
 A server is read twice when a removal rests on someone's absence, because pages are no snapshot, and can miss an account that is moved meanwhile.
 
 **A wrong guess.** The first run of the benchmark took 10 s for one leaver, which looked like the agents' cost. Its voucher had imported its log, so it counted as restored, and the agents waited their 8 s. `BenchmarkHelpdesk` had stopped working for the same reason.
+
+## A sync that has stopped
+
+A dead machine, a disabled timer and a lost key all look the same from elsewhere, so another device has to notice.
+
+| way | why not, or why |
+|---|---|
+| systemd's `OnFailure`, or a check by the sync's own daemon | Neither outlives the machine |
+| A metric, and a rule for Prometheus | The default would be silence |
+| A period in the delegation | It needs a quorum to change a timer, and still needs a heartbeat |
+| A heartbeat to the vouchers alone | A webhook may be on any member, so it needs a second kind of flood |
+| **Each alert says when the next is due, and every device raises it once that has passed** | Kept. There is no new message, and "all is well" is an alert with no text |
+
+The first objection to a heartbeat was a flood every 15 minutes. But a run need not repeat itself: it promises a quarter more time than it needs, and is silent until that quarter has gone.
+With the timer's 4 hours that is under 24 messages of about 130 bytes a day on each link, and one more as a link opens. Those are counted, not measured.
+Both ends go by the vouchers' date, since a sync whose own clock was a year fast would never be overdue. Each device stores the alert, or a power cut in a small mesh would forget the promise.
+A device that is cut off cannot tell a stopped sync from its own silence, so the warning says "not heard here".
+
+Notices had stood for one run. Standing for a week was the other choice, and is still a guess that somebody has read them. They now stand until a person accepts that plan, which deleted the queue of untold notices.
+
+## A rename with no ids
+
+The lists `ann, bea` and then `zoe, bea` are the same whether Ann became Zoe, or Ann left and Zoe was hired. A removed key never returns, so the sync now keeps the devices and asks.
+It asks only if an account came in the run in which the person went, and ids do not part the two. That covers a file that gains or loses its ids, and a directory that is built afresh.
+
+- **The cost.** A weekly file with neither ids nor a column that marks leavers needs a person in most weeks, and a leaver stays in until then, under a standing alert.
+- **Refusing the whole plan** was less code, but would hold up the removal of people whose accounts are plainly disabled.
+- **A wrong first version** left those devices out of the shares. One new row then let a lost clinic pass for twenty questions, and an older test caught that.
+- **What stays.** An export that lists someone under both names for one run, and then drops the old one, looks like a hire and then a leaver.

@@ -115,6 +115,10 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	_, accept, _ := strings.Cut(out, "have left, run: ")
 	accept, _, _ = strings.Cut(accept, "\n")
 	rig.WantText(t, run(accept), "remove  eve-phone", "Cut off 1 device")
+	await("qmesh --state server status", `check the devices of "Front desk"`, true)
+	_, accept, _ = strings.Cut(run(guide("From a CSV file")), "keep their devices, run: ")
+	accept, _, _ = strings.Cut(accept, "\n")
+	run(accept)
 	await("qmesh --state server status", "leavers says", false)
 	rig.WantText(t, run("qmesh devices"), "ann-phone", "cat-phone", "desk-phone")
 }

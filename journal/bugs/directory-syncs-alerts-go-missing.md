@@ -5,5 +5,5 @@
 - **Cause.** An ordinary delegation let the sync run in any format, and an earlier hub drops alerts. All notices counted as told once any alert had gone.
 - **Fix.** A run needs format 6, though a dry run does not. A notice that does not fit waits for the next run.
 - **Cost.** A mesh must finish its upgrade before it follows a directory.
-- **Still open.** A notice stands for one run. Letting it stand for days would warn on every member for each new starter whom a weekly export lacks. A sync that has stopped is silent, since only a heartbeat could show it.
+- **Since then,** notices stand until a person accepts them, and [a sync that has stopped](../leavers.md#a-sync-that-has-stopped) is an alert too.
 - **Test.** `mixed-alerts.txtar` and `directory_notices.txtar`. `TestRandomAlertsReachEveryDevice` breaks links and restarts devices, and found nothing.

@@ -67,8 +67,8 @@
 //		            message("dismissal/1", report's id)
 //		warrant     [delegate's key, name, id of the granting change, first use, sig], as field 123 of a change
 //		            message("warrant/1", the change, zeroed and without fields 1, 110 and 111), with a zero log id
-//		alert       [delegate's key, serial, text, sig]
-//		            message("alert/1", zeroed). A delegate's highest serial stands, and an empty text ends its alert
+//		alert       [delegate's key, serial, due, text, sig]
+//		            message("alert/1", zeroed). A delegate's highest serial stands, and an empty text says that all is well until due, in Unix milliseconds
 //		receipt     [device, sig, [barred, last packet, started]?], in Unix milliseconds
 //		            message("receipt/1", barred key)
 //		            with times: message("receipt/2", [barred key, 64 zero bytes, times])

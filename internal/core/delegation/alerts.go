@@ -16,11 +16,13 @@ import (
 const alertEvery = 2 * time.Second
 
 // An Alert tells the admins that a delegate which runs unattended needs a person. It grants and blocks nothing.
-// A delegate has one at a time, which is that with the highest Serial. An empty Text says that all is well again.
+// A delegate has one at a time, which is that with the highest Serial. An empty Text says that all is well, but only until Due:
+// a delegate that has stopped cannot say so, and so every device raises the alert for it.
 type Alert struct {
 	_        struct{} `cbor:",toarray"`
 	Delegate wire.Key
 	Serial   int64
+	Due      int64 // in Unix milliseconds, by the vouchers' clocks
 	Text     string
 	Sig      wire.Sig
 }
@@ -31,8 +33,8 @@ func (a Alert) message(scope wire.Scope) []byte {
 }
 
 // SignAlert makes an alert.
-func SignAlert(scope wire.Scope, delegate wire.Signer, serial int64, text string) (a Alert, err error) {
-	a = Alert{Delegate: delegate.Public(), Serial: serial, Text: text}
+func SignAlert(scope wire.Scope, delegate wire.Signer, serial int64, due time.Time, text string) (a Alert, err error) {
+	a = Alert{Delegate: delegate.Public(), Serial: serial, Due: due.UnixMilli(), Text: text}
 	a.Sig, err = delegate.Sign(a.message(scope))
 	return a, err
 }
@@ -42,18 +44,33 @@ type AlertHost interface {
 	Ledger() *chain.Ledger
 	Links() []wire.Key
 	SendAlert(to wire.Key, a Alert)
-	// Alerted is told when a delegate's text changes.
-	Alerted(a Alert)
+	// Date returns the time by the vouchers' clocks, or else by the device's own.
+	Date() time.Time
+	// KeepAlert stores a delegate's alert, and KeptAlert returns it after a restart.
+	KeepAlert(a Alert)
+	KeptAlert(delegate wire.Key) (Alert, bool)
+	// Alerted is told when a delegate's text changes, and when it falls silent or is heard again.
+	Alerted(w Word)
 }
 
-type heldAlert struct {
+// A Word is a delegate's latest alert, as it stands now.
+type Word struct {
 	Alert
+	// Silent means that the next one is overdue.
+	Silent bool
+}
+
+// Raised reports whether the delegate needs a person.
+func (w Word) Raised() bool { return w.Silent || w.Text != "" }
+
+type heldAlert struct {
+	Word
 	from   wire.Key
 	unsent bool
 	sendAt time.Duration
 }
 
-// Alerts holds each delegate's latest. A device that restarts gets them back from its neighbours.
+// Alerts holds each delegate's latest.
 // Call Step after Receive, and at the time that Step returns.
 type Alerts struct {
 	host AlertHost
@@ -63,20 +80,29 @@ type Alerts struct {
 // NewAlerts returns an empty set.
 func NewAlerts(host AlertHost) *Alerts { return &Alerts{host: host} }
 
+// Resume takes up the alerts that were kept before a restart.
+func (s *Alerts) Resume() {
+	for _, g := range s.host.Ledger().Roster().Delegations() {
+		if a, ok := s.host.KeptAlert(g.Key); ok {
+			s.held = append(s.held, &heldAlert{Word: Word{Alert: a}})
+		}
+	}
+}
+
 // stands is true of an expired delegation too, since that is something to be told of.
 func (s *Alerts) stands(h *heldAlert) bool {
 	_, ok := s.host.Ledger().Roster().Delegation(h.Delegate)
 	return ok
 }
 
-// Latest returns each delegate's, whether or not it is empty.
-func (s *Alerts) Latest() []Alert {
-	return lists.Map(lists.Filter(s.held, s.stands), func(h *heldAlert) Alert { return h.Alert })
+// Latest returns each delegate's, whether or not it is raised.
+func (s *Alerts) Latest() []Word {
+	return lists.Map(lists.Filter(s.held, s.stands), func(h *heldAlert) Word { return h.Word })
 }
 
 // Receive takes an alert from a member. One that sends an old alert is sent the latest.
 func (s *Alerts) Receive(from wire.Key, a Alert) error {
-	h := &heldAlert{Alert: Alert{Delegate: a.Delegate}}
+	h := &heldAlert{Word: Word{Alert: Alert{Delegate: a.Delegate}}}
 	i := slices.IndexFunc(s.held, func(h *heldAlert) bool { return h.Delegate == a.Delegate })
 	if i >= 0 {
 		h = s.held[i]
@@ -99,30 +125,39 @@ func (s *Alerts) Receive(from wire.Key, a Alert) error {
 	if i < 0 {
 		s.held = append(s.held, h)
 	}
-	changed := h.Text != a.Text
-	if h.Alert, h.from, h.unsent = a, from, true; changed {
-		s.host.Alerted(a)
-	}
+	h.from, h.unsent = from, true
+	s.judge(h, a)
 	return nil
 }
 
-// LinkUp sends a new neighbour the alerts that are not empty, so a mesh in which all is well pays nothing.
+// judge makes an alert the delegate's word, and returns how long it has until the next is overdue.
+func (s *Alerts) judge(h *heldAlert, a Alert) time.Duration {
+	was, left := h.Word, time.UnixMilli(a.Due).Sub(s.host.Date())
+	if h.Word = (Word{a, left <= 0}); h.Text != was.Text || h.Silent != was.Silent {
+		s.host.Alerted(h.Word)
+	}
+	return left
+}
+
+// LinkUp sends a new neighbour each delegate's latest.
 func (s *Alerts) LinkUp(peer wire.Key) {
-	for _, a := range s.Latest() {
-		if a.Text != "" {
-			s.host.SendAlert(peer, a)
-		}
+	for _, w := range s.Latest() {
+		s.host.SendAlert(peer, w.Alert)
 	}
 }
 
-// Step passes on what is new, and returns when it next has work.
+// Step stores and passes on what is new, and returns when it next has work.
 func (s *Alerts) Step(now time.Duration) time.Duration {
 	s.held = lists.Filter(s.held, s.stands)
 	wake := pace.Never
 	for _, h := range s.held {
+		if left := s.judge(h, h.Alert); left > 0 {
+			wake = min(wake, now+min(left, time.Hour)) // which also keeps a far date from overflowing
+		}
 		if h.unsent && now < h.sendAt {
 			wake = min(wake, h.sendAt)
 		} else if h.unsent {
+			s.host.KeepAlert(h.Alert)
 			for _, peer := range lists.Without(s.host.Links(), []wire.Key{h.from}) {
 				s.host.SendAlert(peer, h.Alert)
 			}

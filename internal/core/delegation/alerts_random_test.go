@@ -15,6 +15,7 @@ import (
 // A carrier is one of some devices whose links lose what is on them when they break.
 type carrier struct {
 	*device
+	desk
 	alerts *Alerts
 	key    wire.Key
 	links  []wire.Key
@@ -28,7 +29,7 @@ type carried struct {
 }
 
 func (c *carrier) Links() []wire.Key { return c.links }
-func (c *carrier) Alerted(Alert)     {}
+func (c *carrier) Alerted(Word)      {}
 
 func (c *carrier) SendAlert(to wire.Key, a Alert) {
 	if slices.Contains(c.links, to) {
@@ -51,7 +52,7 @@ func (c *carrier) link(other *carrier, up bool) {
 	}
 }
 
-func (c *carrier) latest() Alert { return append(c.alerts.Latest(), Alert{})[0] }
+func (c *carrier) latest() Word { return append(c.alerts.Latest(), Word{})[0] }
 
 // Links break and devices restart while a delegate raises and ends alerts. Once all are linked, each says what the latest that survives says.
 func TestRandomAlertsReachEveryDevice(t *testing.T) {
@@ -60,7 +61,7 @@ func TestRandomAlertsReachEveryDevice(t *testing.T) {
 		random, mesh := rand.New(rand.NewPCG(seed, 0)), map[wire.Key]*carrier{}
 		var all []*carrier
 		for i := range byte(6) {
-			c := &carrier{device: d, key: wire.Key{i + 1}, mesh: mesh}
+			c := &carrier{device: d, desk: desk{date: noon}, key: wire.Key{i + 1}, mesh: mesh}
 			c.alerts, mesh[c.key], all = NewAlerts(c), c, append(all, c)
 		}
 		var now time.Duration
@@ -79,13 +80,15 @@ func TestRandomAlertsReachEveryDevice(t *testing.T) {
 		for serial := range int64(60) {
 			switch c, other := all[random.IntN(len(all))], all[random.IntN(len(all))]; random.IntN(8) {
 			case 0:
-				a, _ := SignAlert(d.org.Scope, chaintest.Helpdesk, serial+1, []string{"", "refused", fmt.Sprint("failed at ", serial)}[random.IntN(3)])
+				a, _ := SignAlert(d.org.Scope, chaintest.Helpdesk, serial+1, noon.Add(time.Duration(random.IntN(2))*time.Hour), []string{"", "refused", fmt.Sprint("failed at ", serial)}[random.IntN(3)])
 				receive(all[0], carried{all[0].key, a})
 			case 1:
 				for _, peer := range all {
 					c.link(peer, false)
 				}
-				c.alerts = NewAlerts(c)
+				if c.alerts = NewAlerts(c); random.IntN(2) == 0 { // or else its disk is lost
+					c.alerts.Resume()
+				}
 			case 2, 3, 4:
 				c.link(other, random.IntN(2) > 0)
 			default:
@@ -100,10 +103,10 @@ func TestRandomAlertsReachEveryDevice(t *testing.T) {
 		for i := range 20 * len(all) {
 			step(all[i%len(all)])
 		}
-		want := slices.MaxFunc(all, func(a, b *carrier) int { return int(a.latest().Serial - b.latest().Serial) }).latest().Text
+		want := slices.MaxFunc(all, func(a, b *carrier) int { return int(a.latest().Serial - b.latest().Serial) }).latest()
 		for i, c := range all {
-			if got := c.latest().Text; got != want {
-				t.Fatalf("seed %d: device %d says %q, want %q", seed, i, got, want)
+			if got := c.latest(); got != want {
+				t.Fatalf("seed %d: device %d says %v, want %v", seed, i, got, want)
 			}
 		}
 	}

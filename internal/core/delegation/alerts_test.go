@@ -14,22 +14,36 @@ import (
 
 type listener struct {
 	*device
+	desk
 	alerts *Alerts
 	got    map[wire.Key][]string
 	told   []string
 }
 
+// A desk is a device's date, and the disk on which it keeps an alert.
+type desk struct {
+	date time.Time
+	kept Alert
+}
+
+func (d *desk) Date() time.Time   { return d.date }
+func (d *desk) KeepAlert(a Alert) { d.kept = a }
+
+func (d *desk) KeptAlert(delegate wire.Key) (Alert, bool) { return d.kept, d.kept.Delegate == delegate }
+
 func (l *listener) SendAlert(to wire.Key, a Alert) { l.got[to] = append(l.got[to], a.Text) }
-func (l *listener) Alerted(a Alert)                { l.told = append(l.told, a.Text) }
+func (l *listener) Alerted(w Word) {
+	l.told = append(l.told, map[bool]string{true: "silent"}[w.Silent]+w.Text)
+}
 
 func newListener() *listener {
-	l := &listener{device: newDevice(), got: map[wire.Key][]string{}}
+	l := &listener{device: newDevice(), desk: desk{date: noon}, got: map[wire.Key][]string{}}
 	l.alerts = NewAlerts(l)
 	return l
 }
 
 func (l *listener) alert(by wire.Signer, serial int64, text string) Alert {
-	a, _ := SignAlert(l.org.Scope, by, serial, text)
+	a, _ := SignAlert(l.org.Scope, by, serial, l.date.Add(time.Hour), text)
 	return a
 }
 
@@ -52,12 +66,33 @@ func TestTheLatestAlertStandsAndIsPaced(t *testing.T) {
 	for name, lists := range map[string][2][]string{
 		"the sender":      {l.got[feed], nil},
 		"the other link":  {l.got[spare], {"first", "third"}},
-		"the new link":    {l.got[source], {"third", ""}},
+		"the new link":    {l.got[source], {"third", "", ""}},
 		"the device told": {l.told, {"first", "second", "third", ""}},
 	} {
 		if !slices.Equal(lists[0], lists[1]) {
 			t.Errorf("%s got %q, want %q", name, lists[0], lists[1])
 		}
+	}
+}
+
+func TestADelegateThatFallsSilentIsAnAlertEvenAfterARestart(t *testing.T) {
+	l := newListener()
+	say := func(serial int64) {
+		if err := l.alerts.Receive(feed, l.alert(chaintest.Helpdesk, serial, "")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	say(1)
+	wake := l.alerts.Step(0)
+	if wake != time.Hour || len(l.told) > 0 {
+		t.Fatalf("it wakes after %v, and has told %q", wake, l.told)
+	}
+	l.alerts, l.date = NewAlerts(l), noon.Add(wake)
+	l.alerts.Resume()
+	l.alerts.Step(0)
+	l.alerts.Step(1)
+	if say(2); !slices.Equal(l.told, []string{"silent", ""}) {
+		t.Errorf("it has told %q", l.told)
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
@@ -47,19 +48,52 @@ func (h boardHost) SendAlert(to wire.Key, a delegation.Alert) {
 	}
 }
 
-func (h boardHost) Alerted(a delegation.Alert) { h.r.emit(h.r.AlertEvent(a)) }
+func (h boardHost) Date() time.Time { return h.r.Date(h.r.now) }
+
+const alertPrefix = "alert/"
+
+func (h boardHost) KeepAlert(a delegation.Alert) {
+	h.r.putAtLeisure(alertPrefix+a.Delegate.String(), wire.Encode(a))
+}
+
+// KeptAlert returns none if it cannot be read, since the neighbours hold it too.
+func (h boardHost) KeptAlert(delegate wire.Key) (delegation.Alert, bool) {
+	data, _ := h.r.Get(alertPrefix + delegate.String())
+	a, err := wire.Decode[delegation.Alert](data)
+	return a, err == nil
+}
+
+func (h boardHost) Alerted(w delegation.Word) { h.r.emit(h.r.AlertEvent(w)) }
+
+// Date returns the time by the vouchers' clocks, or by this device's own until they have told it.
+func (r *Replica) Date(now clock.Time) time.Time {
+	if date, told := r.v.published.Date(now); told {
+		return date
+	}
+	return now.Wall
+}
 
 // AlertEvent puts one of Alerts in words.
-func (r *Replica) AlertEvent(a delegation.Alert) view.Event {
-	g, _ := r.ledger.Roster().Delegation(a.Delegate)
-	if a.Text == "" {
-		return view.Event{Kind: view.AlertOver, Key: a.Delegate, Detail: fmt.Sprintf("the delegate %s has ended its alert", g.Name)}
+func (r *Replica) AlertEvent(w delegation.Word) view.Event {
+	g, _ := r.ledger.Roster().Delegation(w.Delegate)
+	e := view.Event{Kind: view.Alert, Key: w.Delegate, Detail: "the delegate " + g.Name}
+	if w.Silent {
+		e.Detail += fmt.Sprintf(" was due to report by %s and has not been heard here, so its work may have stopped; check its machine, or end it with 'qmesh delegate remove %s'",
+			time.UnixMilli(w.Due).UTC().Format(time.RFC3339), g.Name)
 	}
-	return view.Event{Kind: view.Alert, Key: a.Delegate, Detail: fmt.Sprintf("the delegate %s says: %s", g.Name, view.Escape(a.Text))}
+	switch {
+	case !w.Raised():
+		e.Kind, e.Detail = view.AlertOver, e.Detail+" has ended its alert"
+	case !w.Silent:
+		e.Detail += " says: " + view.Escape(w.Text)
+	case w.Text != "":
+		e.Detail += "; it last said: " + view.Escape(w.Text)
+	}
+	return e
 }
 
 // Alerts returns each delegate's latest.
-func (r *Replica) Alerts() []delegation.Alert { return r.v.alerts.Latest() }
+func (r *Replica) Alerts() []delegation.Word { return r.v.alerts.Latest() }
 
 // Alert spreads a delegate's alert from a local command.
 func (r *Replica) Alert(now clock.Time, a delegation.Alert) error {

@@ -124,7 +124,9 @@ func (v *vouching) start(facts lease.Facts) (err error) {
 		return err
 	}
 	v.receipts = v.newReceipts()
-	v.keeper, err = v.openKeeper(facts)
+	if v.keeper, err = v.openKeeper(facts); err == nil {
+		v.alerts.Resume()
+	}
 	return err
 }
 

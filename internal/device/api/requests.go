@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/delegation"
@@ -65,9 +66,12 @@ func (c *Client) Alert(ctx context.Context, a delegation.Alert) error {
 	return err
 }
 
-// An Alert is a delegate's latest. Its Text is empty if all is well.
+// An Alert is a delegate's latest. Its Warning is empty if all is well.
 type Alert struct {
 	Delegate wire.Key `json:"delegate"`
 	Serial   int64    `json:"serial"`
 	Text     string   `json:"text"`
+	// Due is when the delegate is overdue, unless it has signed another.
+	Due     time.Time `json:"due"`
+	Warning string    `json:"warning,omitempty"`
 }

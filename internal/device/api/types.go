@@ -97,6 +97,8 @@ type Status struct {
 	Sites []Site `json:"sites"`
 	// CutOff is set on a voucher that cannot hear most others. They then seem dark, and raise no alerts.
 	CutOff bool `json:"cut_off"`
+	// Date is the time by the vouchers' clocks, or by the device's own until they have told it.
+	Date time.Time `json:"date,omitzero"`
 	// Alerts holds each delegate's latest. Warnings has them too.
 	Alerts []Alert `json:"alerts,omitempty"`
 	// Warnings say in plain words what needs a person, and the next step.

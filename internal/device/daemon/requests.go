@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"context"
+	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/replica"
@@ -43,20 +45,26 @@ func (d *Daemon) Alert(_ context.Context, a delegation.Alert) error {
 	return err
 }
 
-// alertMatters has the webhooks repeat each delegate's alert for as long as its text stands.
+// alertMatters has the webhooks repeat each delegate's alert for as long as it stands.
 func alertMatters(r *replica.Replica) (matters []notify.Matter) {
-	for _, a := range r.Alerts() {
-		if e := r.AlertEvent(a); a.Text != "" {
-			matters = append(matters, notify.Matter{Name: e.Detail, Event: e})
+	for _, w := range lists.Filter(r.Alerts(), delegation.Word.Raised) {
+		e := r.AlertEvent(w)
+		m := notify.Matter{Name: e.Detail, Event: e}
+		if w.Silent { // a device that has just started or woken is about to hear the latest
+			m.Patience = agentPatience
 		}
+		matters = append(matters, m)
 	}
 	return matters
 }
 
 func describeAlerts(s *api.Status, r *replica.Replica) {
-	for _, a := range r.Alerts() {
-		if s.Alerts = append(s.Alerts, api.Alert{Delegate: a.Delegate, Serial: a.Serial, Text: a.Text}); a.Text != "" {
-			s.Warnings = append(s.Warnings, r.AlertEvent(a).Detail)
+	for _, w := range r.Alerts() {
+		a := api.Alert{Delegate: w.Delegate, Serial: w.Serial, Due: time.UnixMilli(w.Due).UTC(), Text: w.Text}
+		if w.Raised() {
+			a.Warning = r.AlertEvent(w).Detail
+			s.Warnings = append(s.Warnings, a.Warning)
 		}
+		s.Alerts = append(s.Alerts, a)
 	}
 }

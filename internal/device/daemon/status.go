@@ -65,7 +65,7 @@ func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time) api.Status {
 	stats, lease := r.Stats(), r.Lease(now)
 	s := api.Status{
-		Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
+		Date: r.Date(now).UTC(), Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
 		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
 		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}

@@ -49,8 +49,8 @@ anything that would keep your key from voting.`,
 				sit.Notes = append(sit.Notes, "WARNING: "+signer.OutdatedWarning(device)+".")
 			}
 			for _, alert := range here.Alerts {
-				if g, ok := l.Roster().Delegation(alert.Delegate); ok && alert.Text != "" {
-					sit.Notes = append(sit.Notes, fmt.Sprintf("WARNING: the delegate %s says: %s.", g.Name, alert.Text))
+				if alert.Warning != "" {
+					sit.Notes = append(sit.Notes, "WARNING: "+alert.Warning+".")
 				}
 			}
 			waiting := sit.Waiting

@@ -13,7 +13,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
-	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
@@ -27,6 +26,10 @@ type staffSync struct {
 	limits staff.Limits
 	accept string
 	dryRun bool
+	// alertAfter is how long the mesh waits for the next run.
+	alertAfter time.Duration
+	// unchecked holds the plan's owners whom the admins are to hear of.
+	unchecked []string
 	// sound is set once the run has a plan that it may carry out.
 	sound bool
 	// declined means that a person has not said yes to it, which is no matter for the admins.
@@ -37,8 +40,9 @@ type staffSync struct {
 }
 
 func (a *app) directoryCommand() *cobra.Command {
-	y, install := &staffSync{sitting: &sitting{app: a}}, false
-	cmd := &cobra.Command{
+	y, install, alertAfter := &staffSync{sitting: &sitting{app: a}}, false, ""
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:   "sync {--csv FILE | --ldap URL --base DN...}",
 		Short: "Remove the devices of people who have left the staff directory",
 		Long: `Compares the devices' owners with the current staff, and asks the admins' agents
@@ -50,7 +54,7 @@ directory no longer has. Devices with no owner, or with one that the directory
 has never had, are listed and left alone.
 
 A list that is empty, cut short or past the limits removes nobody, and alerts the
-admins. So does any other failure.`,
+admins. So does any other failure, and so does every device if the runs stop.`,
 		Example: `  qmesh directory sync --csv staff.csv --key leavers.key --dry-run
   sudo qmesh directory sync --ldap ldaps://dc1.example.org --base dc=example,dc=org \
     --bind qmesh@example.org --password-file password --key leavers.key --install`,
@@ -60,6 +64,12 @@ admins. So does any other failure.`,
 				if valid := share >= 0 && share <= 100; !valid {
 					return usagef("a share is a percentage, from 0 to 100")
 				}
+			}
+			if install && !cmd.Flags().Changed("alert-after") {
+				alertAfter = timersAlertAfter
+			}
+			if y.alertAfter, _ = parseSpan(alertAfter); y.alertAfter < time.Second || y.alertAfter > maxAlertAfter {
+				return usagef("--alert-after takes a time such as 4h or 8d, of at most 40 days")
 			}
 			if y.svc = svc; install {
 				return y.install(ctx)
@@ -73,6 +83,7 @@ admins. So does any other failure.`,
 	flags.Float64Var(&y.limits.Share, "max-share", staff.DefaultLimits.Share, "refuse a run that loses over this `PERCENT` of the staff or of their devices")
 	flags.Float64Var(&y.limits.NetworkShare, "max-network-share", staff.DefaultLimits.NetworkShare, "refuse a run that removes over this `PERCENT` of the staff's devices in a network")
 	flags.StringVar(&y.accept, "accept", "", "accept the plan with this `ID`, once you have checked it")
+	flags.StringVar(&alertAfter, "alert-after", usualAlertAfter, "alert the admins if no run follows within this `TIME`; "+timersAlertAfter+" with --install")
 	flags.BoolVar(&y.dryRun, "dry-run", false, "show the plan, and change nothing")
 	flags.BoolVar(&install, "install", false, "show the plan, and have the package's timer run this now and every 15 minutes")
 	require(cmd, "key")
@@ -86,6 +97,9 @@ func (y *staffSync) arguments() []string {
 	args := append([]string{"--key", absolute(y.keyFile)}, y.source.arguments()...)
 	if y.limits != staff.DefaultLimits {
 		args = append(args, "--max-share", fmt.Sprint(y.limits.Share), "--max-network-share", fmt.Sprint(y.limits.NetworkShare))
+	}
+	if usual, _ := parseSpan(usualAlertAfter); y.alertAfter != usual {
+		args = append(args, "--alert-after", y.alertAfter.String())
 	}
 	return args
 }
@@ -154,10 +168,10 @@ func (y *staffSync) sync(ctx context.Context) error {
 	if len(plan.Objections) > 0 && y.accept != plan.ID {
 		return y.refuse(plan)
 	}
-	if len(plan.Memory.HandedOn) > 0 && len(plan.Objections)+len(plan.Remove) == 0 {
-		y.offer(plan, "each device with a leaver's name belongs to whoever has that name now")
+	if claims := plan.Claims(); len(claims) > 0 && len(plan.Objections)+len(plan.Remove) == 0 {
+		y.offer(plan, strings.Join(claims, ", and "))
 	}
-	y.sound = true
+	y.sound, y.unchecked = true, plan.Unchecked
 	if !y.dryRun {
 		err = y.carryOut(ctx, plan)
 	}
@@ -273,7 +287,7 @@ func leftAlone(p staff.Plan) error {
 		return nil
 	}
 	names := lists.Map(open, func(f staff.Finding) string { return fmt.Sprintf("%s (%.40q: %s)", f.Name, f.Owner, f.Why) })
-	return fmt.Errorf("NOT removed: %s; have the admins remove each, or give it another owner with 'qmesh edit --owner'", someOf(names, 2))
+	return fmt.Errorf("NOT removed: %s; have the admins remove each, or give it another owner with 'qmesh edit --owner', or run the sync by hand for its advice", someOf(names, 2))
 }
 
 func (y *staffSync) recall() error {
@@ -298,62 +312,4 @@ func (y *staffSync) remember(m staff.Memory) error {
 	store.ShareOwner(y.keyFile, y.memoryFile)
 	y.memory = m
 	return nil
-}
-
-// tellAdmins raises an alert about a failure and about the notices that wait, or else ends the last alert. It returns the failure.
-func (y *staffSync) tellAdmins(ctx context.Context, failure error) error {
-	if ctx.Err() != nil || y.declined {
-		return failure
-	}
-	lines := y.memory.Untold
-	if failure != nil {
-		lines = append([]string{failureLine(failure)}, lines...)
-	}
-	room, err := y.alert(ctx, strings.Join(lines, "; "))
-	if err != nil {
-		return together(failure, fmt.Errorf("the admins were NOT alerted: %w", err))
-	} else if len(lines) > 0 {
-		y.notef("An alert is on its way to the admins.")
-	}
-	// The first line counts as told even if it was cut, or it would never make way.
-	for len(lines) > 1 && len(strings.Join(lines, "; ")) > room {
-		lines = lines[:len(lines)-1]
-	}
-	if failure != nil {
-		lines = lines[1:]
-	}
-	if len(lines) == 0 {
-		return failure
-	}
-	y.memory.Untold = y.memory.Untold[len(lines):]
-	return together(failure, y.remember(y.memory))
-}
-
-// alert repeats a text that stands already, for any device that has missed it. It returns how many bytes of a text fit.
-func (y *staffSync) alert(ctx context.Context, text string) (room int, _ error) {
-	status, err := y.svc.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	var last api.Alert
-	for _, a := range status.Alerts {
-		if a.Delegate == y.key.Public() {
-			last = a
-		}
-	}
-	from := fmt.Sprintf("directory sync at %s: ", status.Name)
-	if text != "" {
-		text = from + text
-	} else if last.Text == "" {
-		return 0, nil
-	}
-	if err := y.key.Unlock(); err != nil {
-		return 0, err
-	}
-	short := strings.ToValidUTF8(text[:min(len(text), roster.MaxReason)], "")
-	a, err := delegation.SignAlert(y.ledger.Scope(), y.key, max(time.Now().UnixMilli(), last.Serial+1), short)
-	if err != nil {
-		return 0, err
-	}
-	return roster.MaxReason - len(from), y.svc.Alert(ctx, a)
 }

@@ -42,7 +42,7 @@ func TestAFileInAnotherOrderCannotHideACut(t *testing.T) {
 			t.Errorf("seed %d: a whole file gave %v %q", seed, err, p.Objections)
 		}
 	}
-	w.want(export(append(staff[1:], "hired")), "staff-0: left")
+	w.want(export(append(staff[1:], "hired")), "staff-0: left-or-renamed")
 }
 
 func TestAnEmptyCellDoesNotSayThatSomeoneWorks(t *testing.T) {

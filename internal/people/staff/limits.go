@@ -33,7 +33,7 @@ type loss struct {
 	followed map[string]int
 	all      int
 	going    []Device
-	// handedOn holds the devices that stay for good if the plan is accepted.
+	// handedOn holds the devices that stay for good if the plan is settled.
 	handedOn []Device
 }
 
@@ -46,19 +46,19 @@ func (l *loss) count(f Finding, passed bool) {
 	for _, network := range f.Networks {
 		l.followed[network]++
 	}
-	if f.Employment == Left && !passed {
+	if f.Employment == Left && !passed || isLeftOrRenamed(f) {
 		l.going = append(l.going, f.Device)
 	} else if f.Employment == HandedOn {
 		l.handedOn = append(l.handedOn, f.Device)
 	}
 }
 
-func (l *loss) id() string {
+func (l *loss) id(unchecked []string) string {
 	people := lists.Map(l.register.departed(), func(p *person) string { return p.ID })
 	keys := func(devices []Device) []byte {
 		return wire.Encode(lists.SortedSet(lists.Map(devices, func(d Device) wire.Key { return d.Key })))
 	}
-	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), keys(l.going), keys(l.handedOn)}).Short()
+	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), keys(l.going), keys(l.handedOn), wire.Encode(unchecked)}).Short()
 }
 
 func over(part, whole int, percent float64) bool { return float64(part)*100 > percent*float64(whole) }

@@ -19,10 +19,8 @@ type Memory struct {
 	Search string `json:"search,omitempty"`
 	// HandedOn holds the owner of each device that was a leaver's, or a namesake's, when the name passed to another account.
 	HandedOn map[wire.Key]string `json:"handed_on,omitempty"`
-	// Noted holds the owners who are not among the staff, and about whom the admins have had their one notice.
-	Noted []string `json:"noted,omitempty"`
-	// Untold holds the notices that no alert has carried yet.
-	Untold []string `json:"untold,omitempty"`
+	// Noted holds the owners who are not among the staff, and whom a person has checked.
+	Noted []string `json:"checked,omitempty"`
 	// Going holds the devices whose removal has passed the limits, and was not yet in force at the last run.
 	Going map[wire.Key]Asking `json:"going,omitempty"`
 }
@@ -45,6 +43,8 @@ type person struct {
 	Former []string `json:"former,omitempty"`
 	// Like is a name that came when the person went, and may be the same one misspelt.
 	Like string `json:"like,omitempty"`
+	// Replaced means that an account came when the person went, and no id tells the two apart.
+	Replaced bool `json:"replaced,omitempty"`
 }
 
 func (p person) identified() bool { return !strings.HasPrefix(p.ID, byName) }

@@ -41,7 +41,6 @@ func (w *world) plan(l List) (Plan, error) {
 
 // accept carries a plan out, and passes its memory through a file's bytes.
 func (w *world) accept(p Plan) {
-	p.Memory.Untold = nil
 	data, err := p.Memory.Encode()
 	if err == nil {
 		w.memory, err = DecodeMemory(data)
@@ -118,6 +117,13 @@ func TestWhoHasLeft(t *testing.T) {
 		"spelt as before":             {"Jose", []string{"José", "Jose", "José"}, Doubtful},
 		"misspelt, and then gone":     {"José", []string{"José", "Jose", ""}, Left},
 		"renamed":                     {"ann", []string{"ann=1", "anne=1", "anne=1"}, Renamed},
+		"renamed with no id":          {"ann", []string{"ann", "zoe", "zoe"}, LeftOrRenamed},
+		"renamed, and named back":     {"ann", []string{"ann", "zoe", "ann", "-ann"}, Left},
+		"renamed as the ids come":     {"ann", []string{"ann", "zoe=1"}, LeftOrRenamed},
+		"renamed as the ids go":       {"ann", []string{"ann=1", "zoe"}, LeftOrRenamed},
+		"gone as another id comes":    {"ann", []string{"ann=1", "zoe=2"}, Left},
+		"disabled as another comes":   {"ann", []string{"ann", "-ann|zoe"}, Left},
+		"gone after another came":     {"ann", []string{"ann", "ann|zoe", "zoe"}, Left},
 		"renamed, and then gone":      {"ann", []string{"ann=1", "bea=1", "-bea=1"}, Left},
 		"a leaver's name given again": {"ann", []string{"ann=1", "ann=2"}, HandedOn},
 		"one of two namesakes leaves": {"ann", []string{"ann=1|ann=2", "ann=2"}, HandedOn},
@@ -211,17 +217,48 @@ func TestADeviceBeyondTheDelegateNeedsAPerson(t *testing.T) {
 	}
 }
 
-func TestTheAdminsHearOnceOfEachUnknownOwner(t *testing.T) {
+func TestEachUnknownOwnerStandsUntilAPersonHasCheckedIt(t *testing.T) {
 	w := newWorld(t, "ann", "front desk")
-	for i, want := range []string{`"front desk"`, "", `"ann"`} {
-		rows := []string{"ann", "bea"}
-		if i == 2 { // a leaver goes while the memory is lost
-			w.memory, rows = Memory{}, rows[1:]
+	want := func(rows string, owners ...string) Plan {
+		t.Helper()
+		p := w.run(listOf(strings.Fields(rows)...))
+		if !slices.Equal(p.Unchecked, owners) {
+			t.Errorf("%q are unchecked, want %q", p.Unchecked, owners)
 		}
-		if got := strings.Join(w.run(listOf(rows...)).Memory.Untold, ""); !strings.Contains(got, want) || want == "" && got != "" {
-			t.Errorf("run %d tells %q, want %s", i, got, want)
-		}
+		return p
 	}
+	want("ann bea", "front desk")
+	p := want("ann bea", "front desk")
+	w.give("lab", "lab")
+	if want("ann bea", "front desk", "lab").ID == p.ID {
+		t.Error("to accept one owner would accept another")
+	}
+	p.Settle()
+	w.accept(p)
+	want("ann bea", "lab")
+	w.memory = Memory{} // and a leaver goes meanwhile
+	want("bea", "ann", "front desk", "lab")
+}
+
+func TestSomeoneWhoMayBeRenamedGoesOnlyOnAPersonsWord(t *testing.T) {
+	w := newWorld(t, "ann", "bea", "cat")
+	w.run(listOf("ann", "bea", "cat", "dan"))
+	after := listOf("zoe", "-cat", "dan")
+	both := w.want(after, "cat: left", "ann: left-or-renamed", "bea: left-or-renamed")
+	w.devices[0].Owner = "zoe"
+	p := w.want(after, "bea: left-or-renamed")
+	if !p.Keep[0].NeedsAPerson() || p.ID == both.ID {
+		t.Errorf("keeps %+v, in plans %s and %s", p.Keep, both.ID, p.ID)
+	}
+	p.Settle()
+	w.memory = p.Memory // and then the run is killed
+	w.want(after, "bea: left")
+}
+
+func TestARenameInADirectoryThatIsBuiltAfreshRemovesNothing(t *testing.T) {
+	w := newWorld(t, "ann")
+	w.run(listOf("ann=1", "bea=2"))
+	w.want(listOf("zoe=3", "bea=4"), "ann: left-or-renamed")
 }
 
 func TestADamagedMemoryIsRefused(t *testing.T) {
@@ -271,8 +308,10 @@ func TestRandomYears(t *testing.T) {
 		}
 		w.run(mustParse(t, export()))
 		for day := range 40 {
-			text := export()
-			for _, broken := range []string{text[:random.IntN(len(text))], strings.ReplaceAll(text, "ë", "e"), strings.ReplaceAll(text, ",", ",x")} {
+			text, names := export(), lists.Map(staff, func(e employee) string { return e.name + "\n" })
+			names[random.IntN(len(names))] = "married\n"
+			renamedWithNoID := "owner\n" + strings.Join(names, "")
+			for _, broken := range []string{text[:random.IntN(len(text))], strings.ReplaceAll(text, "ë", "e"), strings.ReplaceAll(text, ",", ",x"), renamedWithNoID} {
 				if l, _, err := ParseCSV(broken, time.Time{}); err == nil {
 					if p, err := w.plan(l); err == nil && len(p.Objections) == 0 && len(p.Remove) > 0 {
 						t.Fatalf("seed %d, day %d: removes %v by\n%s", seed, day, p.Remove, broken)

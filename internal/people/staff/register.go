@@ -38,6 +38,7 @@ func newRegister(m Memory, l List, owns func(name string) bool) *register {
 		}
 	}
 	r.findLookalikes()
+	r.findReplaced()
 	return r
 }
 
@@ -54,7 +55,7 @@ func (r *register) enter(a Account) {
 		if r.was(i) != absent {
 			r.lastKept = id
 		}
-		p.Names, p.Former, p.Like = nil, slices.Concat(p.Former, p.Names), ""
+		p.Names, p.Former, p.Like, p.Replaced = nil, slices.Concat(p.Former, p.Names), "", false
 	}
 	for _, name := range lists.Map(a.Names, nameKey) {
 		if name != "" && !slices.Contains(p.Names, name) {
@@ -126,6 +127,20 @@ func (r *register) findLookalikes() {
 	}
 }
 
+// findReplaced marks those who have gone from the list just as an account has come that may be their own. Only ids rule
+// that out: both must have one, and some of the last list's must be left, as none is in a directory that was built afresh.
+func (r *register) findReplaced() {
+	var came, cameWithNoID bool
+	for i, p := range r.people {
+		if p.State.keeps() && !r.was(i).keeps() && len(p.Names) > 0 {
+			came, cameWithNoID = true, cameWithNoID || !p.identified() || r.lastKept == ""
+		}
+	}
+	for _, p := range lists.Filter(r.departed(), isAbsent) {
+		p.Replaced = p.Like == "" && (cameWithNoID || came && !p.identified())
+	}
+}
+
 // employment says what the directory makes of an owner.
 func (r *register) employment(name string) Employment {
 	if name == "" {
@@ -144,10 +159,16 @@ func (r *register) employment(name string) Employment {
 			count[Unstarted]++
 		case p.State == absent && slices.ContainsFunc(append(lists.Without(p.Names, []string{name}), p.Like), r.inUse): // as in a directory that was built afresh
 			count[Doubtful]++
+		case p.Replaced:
+			count[LeftOrRenamed]++
+			hadIt = hadIt || r.was(i) == active && p.identified()
 		default:
 			count[Left]++
 			hadIt = hadIt || r.was(i) == active && p.identified()
 		}
+	}
+	if count[LeftOrRenamed] > 0 { // an earlier leaver with the name adds no doubt
+		delete(count, Left)
 	}
 	switch {
 	case hadIt && hasIt:

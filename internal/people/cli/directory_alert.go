@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+)
+
+const (
+	// usualAlertAfter suits a run each day, and timersAlertAfter the package's timer.
+	usualAlertAfter, timersAlertAfter = "25h", "4h"
+	maxAlertAfter                     = 40 * 24 * time.Hour
+)
+
+// tellAdmins raises an alert about a failure and about the owners who need checking, or else says that all is well. It returns the failure.
+func (y *staffSync) tellAdmins(ctx context.Context, failure error) error {
+	if ctx.Err() != nil || y.declined {
+		return failure
+	}
+	var lines []string
+	if failure != nil {
+		lines = append(lines, failureLine(failure))
+	}
+	if owners := lists.Map(y.unchecked, func(owner string) string { return fmt.Sprintf("%.40q", owner) }); len(owners) > 0 {
+		lines = append(lines, fmt.Sprintf("check the devices of %s, whom the directory cannot follow; run the sync by hand to list and accept them", lists.Few(owners, 3)))
+	}
+	if err := y.alert(ctx, strings.Join(lines, "; ")); err != nil {
+		return together(failure, fmt.Errorf("the admins were NOT told of this run: %w", err))
+	} else if len(lines) > 0 {
+		y.notef("An alert is on its way to the admins.")
+	}
+	return failure
+}
+
+// alert tells the mesh how this run went, and when the next is due. Since that reaches every device, it
+// allows a quarter more time than is asked, and does not say again that all is well until that has gone.
+func (y *staffSync) alert(ctx context.Context, text string) error {
+	status, err := y.svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var last api.Alert
+	for _, a := range status.Alerts {
+		if a.Delegate == y.key.Public() {
+			last = a
+		}
+	}
+	soonest := status.Date.Add(y.alertAfter)
+	due := soonest.Add(y.alertAfter / 4)
+	if text != "" {
+		text = fmt.Sprintf("directory sync at %s: %s", status.Name, text)
+	} else if last.Text == "" && last.Due.After(soonest) && !last.Due.After(due) {
+		return nil
+	}
+	if err := y.key.Unlock(); err != nil {
+		return err
+	}
+	short := strings.ToValidUTF8(text[:min(len(text), roster.MaxReason)], "")
+	a, err := delegation.SignAlert(y.ledger.Scope(), y.key, max(time.Now().UnixMilli(), last.Serial+1), due, short)
+	if err != nil {
+		return err
+	}
+	return y.svc.Alert(ctx, a)
+}
