@@ -1,7 +1,11 @@
 package tunnels
 
 import (
+	"errors"
+	"net"
+	"os"
 	"testing"
+	"time"
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
@@ -34,4 +38,29 @@ func TestAStockPhoneIsSuspendedAndReleased(t *testing.T) {
 	archive.Await("the release", func(s api.Status) bool { return len(s.Quarantined) == 0 })
 	rig.MustEcho(t, phone, "tcp", archive.Addr+":80", 1000)
 	pings.LostNothing(t)
+}
+
+func TestAPhoneThatIsReleasedWhileItsGatewayIsDownHearsOfItsEndedConnection(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping", "nft", "wireguard-go", "wg", "wg-quick")
+	m := ns.NewMesh(t, 3)
+	archive := m.Join("archive", "clinic")
+	phone, _ := stockPhone(t, m, "phone")
+	m.Change("set", "quarantine", "1", "--tag", "reception")
+	ends := rig.SilentPair(t, phone, archive.Host, archive.Addr)
+	ended := func(end net.Conn) {
+		t.Helper()
+		_ = end.SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := end.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("%s still waits", end.LocalAddr())
+		}
+	}
+
+	id := m.Sign(0, "remove", "phone")
+	ended(ends[1])
+	m.Gateway.Daemon.Stop(os.Interrupt)
+	archive.Qmesh("reject", id, "--yes", "--key", m.Admins[0])
+	m.Gateway.Up()
+	archive.Await("the release", func(s api.Status) bool { return len(s.Quarantined) == 0 })
+	ended(ends[0])
 }

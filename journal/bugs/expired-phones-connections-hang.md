@@ -4,6 +4,10 @@
 - **How it showed.** A stock phone's access expired, and the server's end was closed. An app that only read went on waiting after the access was renewed.
 - **Cause.** The gateway sends nothing to a phone that is shut out. After the renewal the connection no longer looked ended, so the reset was never sent. A suspension did the same.
 - **Fix.** The gate notes that it owes the reset, and sends it on the phone's return.
-- **Cost.** None.
-- **What is left.** Until then the phone's apps wait for their own timeouts, as a removed phone's do. The note does not outlast the gateway's restart, and a standby does not share it. No fix was tried for those.
-- **Test.** `TestAPhoneThatWasShutOutIsToldOfItsEndedConnectionsOnItsReturn` in `internal/core/policy`.
+- **Second fix.** That note was only in memory, so the app still hung if the access returned while the gateway was down. It is now a stage of the connection's saved note, which a standby gets too.
+  The next gate does not know the phone's numbers, so it prompts the phone, and the far end answers with the reset.
+- **Wrong guess.** The first test on daemons passed without the fix, after 34 s. Go's own keepalives had drawn the reset.
+- **Rejected,** on paper. Prompting every phone's connections at each start needs no note, but wakes them all at each takeover.
+- **Cost.** One more note for each such connection. The sixth release takes it for that of a UDP session which has ended, and so ignores it.
+- **What is left.** Until its access returns the phone's apps wait for their own timeouts, as a removed phone's do. A reset needs a session, and a phone that is shut out gets none, since it may be a thief's.
+- **Tests.** `TestAPhoneThatWasShutOutIsToldOfItsEndedConnectionsOnItsReturn` and `TestTheNextGateTellsAPhoneThatWasShutOut` in `internal/core/policy`, and `quarantine_linux_test.go` in `e2e/tunnels`.

@@ -21,8 +21,6 @@ type talker struct {
 	expects atomic.Uint64
 	// told is set by Ended.
 	told bool
-	// owed is set by Ended for a phone that was shut out, and so is told on its return. It has no gate of its own.
-	owed bool
 	// gone is set once it has sent a reset on a connection that is over.
 	gone bool
 	// guest is set by Lent.
@@ -256,7 +254,7 @@ func (p *Pass) Ended() (resets []Reset) {
 		if f.mirrored && aside { // the partner tells them
 			continue
 		}
-		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !f.owed() && !p.over(key, f) {
+		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !f.owed && !p.over(key, f) {
 			continue
 		}
 		for i, sent := range []tuple{key, key.reverse()} {
@@ -268,7 +266,9 @@ func (p *Pass) Ended() (resets []Reset) {
 			if successor != nil {
 				end.via = successor
 			} else if !p.reaches(end, sent.src, heldBy) {
-				end.owed = end.owed || p.shutsOutPhone(sent.src)
+				if !f.owed && p.shutsOutPhone(sent.src) {
+					p.owe(key, f)
+				}
 				continue
 			}
 			if end.told = true; end.via == nil && f.outlivedStack {
@@ -310,12 +310,19 @@ func (p *Pass) shutsOutPhone(address [4]byte) bool {
 	return ok && m.Via == p.layout.Principal && Standing(p.view, p.now, m) != ""
 }
 
-func (f *flow) owed() bool { return f.ends[0].owed || f.ends[1].owed }
+// owe leaves a phone's reset for its return, to this gate or the next.
+func (p *Pass) owe(key tuple, f *flow) {
+	if f.owed = true; f.certain {
+		p.gate.table.note(f.opening(key, p.now.Boot))
+	}
+}
 
 func (f *flow) untold() bool {
 	mayBeOpen := f.open() || f.resumed && f.stage() == unanswered
-	return mayBeOpen && (!f.ends[0].told || !f.ends[1].told)
+	return mayBeOpen && !f.allTold()
 }
+
+func (f *flow) allTold() bool { return f.ends[0].told && f.ends[1].told }
 
 // reaches reports whether an end can be sent a reset now. One that has not been heard is looked for at its address, if the same member still holds that.
 func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {

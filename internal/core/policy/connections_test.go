@@ -505,3 +505,29 @@ func TestAPhoneThatWasShutOutIsToldOfItsEndedConnectionsOnItsReturn(t *testing.T
 		}
 	}
 }
+
+// Its access returns while the gate that shut it out is down.
+func TestTheNextGateTellsAPhoneThatWasShutOut(t *testing.T) {
+	for _, server := range []string{box, "gw1"} {
+		s := clinics(t, 1, 3, 2, 2, "gw1")
+		s.rules("c1", "any -> 192.168.7.9 tcp", "any -> any tcp")
+		s.restart()
+		s.gate.PartnerNotes(true, s.now.Boot)
+		s.connect("laptop1-1", "laptop1-1", 2, server, "")
+		s.view.Suspended = map[wire.Key]struct{}{s.key("laptop1-1"): {}}
+		s.resets()
+		s.view.Suspended = nil
+		appended, _ := s.gate.Notes(false, s.now.Boot)
+		rewritten, _ := s.gate.Notes(true, s.now.Boot)
+		for source, notes := range map[string][]Opening{"added": appended, "written afresh": rewritten, "a partner's": s.gate.PartnerNotes(false, s.now.Boot)} {
+			s.forget()
+			s.gate.Resume(notes, false, s.now.Boot, func() {})
+			if told, again := s.resets(), s.resets(); !slices.Contains(told, "laptop1-1 0") || again != nil {
+				t.Errorf("%s, from notes that were %s: the gate prompts %v, and then %v", server, source, told, again)
+			}
+			if s.restart(); s.resets() != nil {
+				t.Errorf("%s, from notes that were %s: a third gate prompts it too", server, source)
+			}
+		}
+	}
+}

@@ -45,6 +45,8 @@ type flow struct {
 	carried time.Duration
 	// undated is set while a TCP connection waits for the date, without which its rule cannot be judged.
 	undated bool
+	// owed is set if it ended while its phone was shut out. That has no gate of its own, and so is told on its return.
+	owed bool
 	// served is set once the other end has answered with anything but a reset.
 	served bool
 	// resumed is set if it is known from a note, and a later one may have been lost.

@@ -31,6 +31,8 @@ const (
 	// These two are UDP's.
 	talking
 	fellSilent
+	// severed is established, but over, and its phone is yet to be told. The sixth release takes it for fellSilent.
+	severed
 )
 
 const (
@@ -46,10 +48,12 @@ func (f *flow) stage() Stage {
 		return talking
 	case f.closed == both:
 		return finished
-	case f.answered:
-		return established
+	case !f.answered:
+		return unanswered
+	case f.owed && !f.allTold():
+		return severed
 	}
-	return unanswered
+	return established
 }
 
 // noted reports whether the gate keeps a note of who opened f.
@@ -68,7 +72,7 @@ func (o Opening) Talking() bool { return o.Stage == talking }
 
 func (o Opening) tuple() tuple {
 	key := tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
-	if o.Stage >= talking {
+	if o.Stage == talking || o.Stage == fellSilent {
 		key.proto = UDP
 	}
 	return key
@@ -137,8 +141,8 @@ func (o Opening) flow(now time.Duration) *flow {
 	f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, resumed: true, ends: new([2]talker), expires: now + otherIdle}
 	f.notedSilent = o.Silent > 0
 	switch o.Stage {
-	case established:
-		f.answered, f.expires = true, now+tcpIdle-time.Duration(o.Silent)*time.Second
+	case established, severed:
+		f.answered, f.owed, f.expires = true, o.Stage == severed, now+tcpIdle-time.Duration(o.Silent)*time.Second
 	case finished:
 		f.answered, f.closed = true, both
 	case unanswered:
