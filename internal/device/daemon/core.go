@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/links"
 )
 
 // glance is the longest between two looks at the clock. Go's timers stand still
@@ -131,7 +132,7 @@ func (d *Daemon) report(e view.Event) {
 
 func (d *Daemon) transmit(effects *replica.Effects) {
 	for _, u := range effects.Urgent {
-		d.spread(u)
+		d.spread(u, (*links.Mesh).Spread)
 	}
 	for _, s := range effects.Sends {
 		if body := d.outgoing(s.To, s.Body); body != nil {

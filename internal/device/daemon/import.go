@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
+	"qmesh/internal/network/links"
 )
 
 // procuringPatience is how long an import waits for the leases that its file asks for.
@@ -112,7 +113,7 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bundle) error {
 	bar, _ := d.fastPath.Take(b, replica.Hot) // the replica names any refusal
 	bar.From = d.id.Key().Public()
-	d.proclaim(bar)
+	d.proclaim(bar, (*links.Mesh).Spread)
 	if !d.metered(func(r *replica.Replica, now clock.Time) {
 		d.owed.log = append(d.owed.log, bar.Events...)
 		r.ImportPiece(now, in, b, bar)

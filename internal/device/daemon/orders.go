@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/links"
 	"qmesh/internal/network/overlay"
 )
 
@@ -35,7 +36,7 @@ func (d *Daemon) enforce(bar replica.Bar) {
 	if len(bar.Keys) == 0 {
 		return
 	}
-	d.proclaim(bar)
+	d.proclaim(bar, (*links.Mesh).SpreadAside)
 	first := d.unobeyed.add(bar) // only a quorum of admins can cause one of these
 	switch {
 	case !bar.Done:
@@ -76,10 +77,10 @@ func (q *barQueue) take() (bars []replica.Bar) {
 }
 
 // proclaim is the part of enforce that needs no replica.
-func (d *Daemon) proclaim(bar replica.Bar) {
+func (d *Daemon) proclaim(bar replica.Bar, send spreader) {
 	stamp := d.cfg.Clock.Now().Wall
 	if bar.Body != nil && d.mesh != nil {
-		d.spread(bar.Urgent())
+		d.spread(bar.Urgent(), send)
 	}
 	for i := range bar.Events {
 		bar.Events[i].Time, bar.Events[i].From = stamp, bar.From
@@ -87,14 +88,17 @@ func (d *Daemon) proclaim(bar replica.Bar) {
 	}
 }
 
-func (d *Daemon) spread(u replica.Urgent) {
+// A spreader is links.Mesh's Spread, or its SpreadAside.
+type spreader func(*links.Mesh, overlay.Order)
+
+func (d *Daemon) spread(u replica.Urgent, send spreader) {
 	switch body := d.outgoing(wire.Key{}, u.Body); {
 	case body == nil:
 		return
 	case !slices.Equal(body, u.Body):
 		u.Body, u.Brief = body, nil
 	}
-	d.mesh.Spread(overlay.Order(u))
+	send(d.mesh, overlay.Order(u))
 }
 
 // publish puts a view in force.

@@ -16,6 +16,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/links"
 )
 
 func clinics(t testing.TB) *testMesh {
@@ -220,7 +221,7 @@ func TestCostlyMessagesHoldUpNeitherOrdersNorTheLog(t *testing.T) {
 	s.await("the laptop follows the log", func() bool { return s.laptop.View().Head == s.org.Head.Hash })
 
 	// What it has cost is no reason to ignore an order that it brings.
-	s.thief.spread(replica.Urgent{Body: urgent(s.order(wire.Key{2})), From: s.thief.key(), Old: true})
+	s.thief.spread(replica.Urgent{Body: urgent(s.order(wire.Key{2})), From: s.thief.key(), Old: true}, (*links.Mesh).Spread)
 	s.await("the laptop obeys", func() bool { return s.laptop.View().IsBarred(wire.Key{2}) })
 }
 

@@ -84,6 +84,9 @@ type Mesh struct {
 	// room wakes one link that waits for the window.
 	room chan struct{}
 
+	// unspread needs no bound, since only a quorum of admins can add to it.
+	unspread orderQueue
+
 	// around belongs to watch, once that runs.
 	around overlay.Surroundings
 
@@ -287,7 +290,7 @@ func (m *Mesh) Invite(peer wire.Key) {
 	m.step(func(n *overlay.Node, now time.Duration) { n.Invite(now, peer) })
 }
 
-// Spread is overlay.Node.Spread. An order that is too large for a datagram goes over the links. It never blocks.
+// Spread is overlay.Node.Spread. An order that is too large for a datagram goes over the links.
 func (m *Mesh) Spread(o overlay.Order) {
 	if len(o.Body) < packet.MaxMessage {
 		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, o) })
@@ -299,6 +302,9 @@ func (m *Mesh) Spread(o overlay.Order) {
 		}
 	}
 }
+
+// SpreadAside is Spread for the port's reader, which must not wait for the node. Orders keep their order.
+func (m *Mesh) SpreadAside(o overlay.Order) { m.unspread.add(o, m.Spread) }
 
 // Unheard is overlay.Node.Unheard.
 func (m *Mesh) Unheard() time.Duration {

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -61,10 +62,11 @@ func TestAlteredAndReflectedMessagesAreRefused(t *testing.T) {
 			b.tap.forge(altered, m.Endpoint(a.index))
 			b.tap.forge(data[:i], m.Endpoint(a.index))
 		}
-		if delivered != 0 {
+		if synctest.Wait(); delivered != 0 {
 			t.Errorf("%d were delivered", delivered)
 		}
-		if b.tap.forge(data, m.Endpoint(a.index)); delivered != 1 {
+		b.tap.forge(data, m.Endpoint(a.index))
+		if synctest.Wait(); delivered != 1 {
 			t.Error("the genuine message was not delivered either")
 		}
 	})

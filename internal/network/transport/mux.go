@@ -27,27 +27,28 @@ import (
 
 // A Mux is one device's port. Its methods are safe for concurrent use.
 type Mux struct {
-	config   Config
-	key      wire.Key
-	started  time.Time
-	socket   Socket
-	tls      *tls.Config
-	tunnels  tunnels
-	quic     *packetConn
-	changed  chan struct{}
-	ctx      context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
-	handlers [packet.Channels]atomic.Pointer[func(from wire.Key, body []byte)]
-	keys     keyring
-	table    table
-	streams  streams
-	relay    relay
-	recent   recent
-	notices  notices
-	callers  callers
-	backlog  backlog
-	counts   counters
+	config    Config
+	key       wire.Key
+	started   time.Time
+	socket    Socket
+	tls       *tls.Config
+	tunnels   tunnels
+	quic      *packetConn
+	changed   chan struct{}
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	handlers  [packet.Channels]atomic.Pointer[func(from wire.Key, body []byte)]
+	keys      keyring
+	table     table
+	streams   streams
+	relay     relay
+	recent    recent
+	notices   notices
+	callers   callers
+	backlog   backlog
+	leftovers leftovers
+	counts    counters
 	// unsaved is the cache that is next to be written. saving is held while one is.
 	unsaved atomic.Pointer[[]byte]
 	saving  sync.Mutex
@@ -90,6 +91,7 @@ func Open(config Config) (*Mux, error) {
 	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(queuePatience), newPacketConn(m), config.Key.Exchange(), nil
 	m.removals.Asks, m.repairs.serial = true, rand.Uint32()
 	m.relay.waiting.patience = queuePatience
+	m.leftovers.others.waiting.patience = timing.Queued
 	m.shareCores()
 	m.links.Store(new(route.Links))
 	var seed [32]byte

@@ -36,13 +36,23 @@ type joiner struct {
 }
 
 func (m *Mux) receivePiece(piece []byte, from route.Hop, w *worker) {
-	sender, j := m.table.byHop.get(from), &m.pieces
-	if sender == nil && !m.admit(from, false) {
-		return
+	joinOthers := func(piece []byte, w *worker) {
+		if m.table.byHop.get(from) != nil || m.admit(from, false) {
+			m.join(&m.pieces, piece, from, w)
+		}
 	}
-	if packet.LaneOf(piece) == packet.OrderLane && member(m.config.View(), sender) != nil {
-		j = &m.removals
+	switch {
+	case packet.LaneOf(piece) != packet.OrderLane:
+		joinOthers(piece, w)
+	case member(m.config.View(), m.table.byHop.get(from)) != nil:
+		m.join(&m.removals, piece, from, w)
+	default:
+		own := bytes.Clone(piece)
+		m.leave(from, len(own), func() { joinOthers(own, nil) })
 	}
+}
+
+func (m *Mux) join(j *joiner, piece []byte, from route.Hop, w *worker) {
 	j.mu.Lock()
 	whole := j.Add(m.now(), from, piece)
 	if j.Asks && !j.asking {
@@ -53,7 +63,10 @@ func (m *Mux) receivePiece(piece []byte, from route.Hop, w *worker) {
 	switch {
 	case packet.IsPiece(whole):
 		m.counts.drop(wire.ErrMalformed)
-	case whole != nil:
+	case whole == nil:
+	case j.Asks && !looksLikeRemoval(whole): // whatever its pieces claimed
+		m.leave(from, len(whole), func() { m.receive(whole, len(whole), 0, from, nil) })
+	default:
 		m.receive(whole, len(whole), 0, from, w)
 	}
 }

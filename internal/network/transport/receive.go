@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -83,6 +82,9 @@ func (m *Mux) receive(data []byte, segment int, tos packet.TOS, from route.Hop, 
 	case packet.Requested(data) != nil:
 		m.receiveRequest(data, from)
 	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
+	case pkt.IsRemoval():
+		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
+		m.receiveRemoval(pkt, data, from)
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
 		if sealed := pkt.Type == packet.Sealed && pkt.Arrived(); !sealed || !m.openAside(&pkt, data, from) && m.open(&pkt, from) {
@@ -103,8 +105,7 @@ func (m *Mux) take(pkt packet.Packet, from route.Hop) {
 		return
 	}
 	m.deliver(&pkt)
-	pkt.Sample, pkt.Body = true, nil
-	m.sample(new(atomic.Int64), true, show)
+	m.showRemoval(pkt, from)
 }
 
 func isTunnel(run packet.Run) bool {
