@@ -110,7 +110,7 @@ func (r *Replica) fetchFrom(members bool) {
 		}
 		mayHaveOld := backfill && r.due(l.dryUntil)
 		idle := !l.asked && !l.claims(mine) && !mayHaveOld
-		if idle || r.isBarred(l.peer) { // in that order, since a hub has thousands of idle links
+		if idle || l.asked && r.isBarred(l.peer) {
 			continue
 		}
 		r.relent(l)
@@ -162,9 +162,10 @@ func (r *Replica) ask(l *link, budget int) {
 	r.due(l.sentAt + l.patience)
 }
 
-// sooner returns whichever link's turn comes first. a may be nil.
+// sooner returns whichever link's turn comes first. a may be nil, and b barred.
 func (r *Replica) sooner(a, b *link) *link {
-	if a == nil || b.queued < a.queued || b.queued == a.queued && b.peer == r.feed {
+	before := a == nil || b.queued < a.queued || b.queued == a.queued && b.peer == r.feed
+	if before && !r.isBarred(b.peer) { // in that order, since thousands of a late hub's links claim news
 		return b
 	}
 	return a

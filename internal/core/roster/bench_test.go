@@ -4,11 +4,13 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 // BenchmarkRoster times what a start and one entry cost at 9,800 members.
@@ -55,4 +57,20 @@ func benchRoster(b *testing.B, format uint64) {
 			r.Anchors(self)
 		}
 	})
+}
+
+// BenchmarkAHubsLookUps asks after a third of 100,000 members at random, as a wide hub does for its packets.
+func BenchmarkAHubsLookUps(b *testing.B) {
+	v := &view.View{Roster: chaintest.Region(roster.MaxFormat, 1400, 100_000).Head.Roster}
+	keys := slices.Collect(v.Roster.Keys())
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(keys), reflect.Swapper(keys))
+	for _, count := range []int{10, 200, 33_000} {
+		b.Run(strconv.Itoa(count), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				if key := keys[i%count]; v.IsBarred(key) || !v.Known(key) {
+					b.Fatal("a member is missing")
+				}
+			}
+		})
+	}
 }

@@ -23,6 +23,7 @@ func keyOf(record []byte) wire.Key { return wire.Key(record[memberSchema.Skip:])
 // recent holds the members that were last found, since each packet asks for a few.
 type recent struct {
 	byKey, byAddr [recentSlots]atomic.Pointer[Member]
+	keys          keyCache
 	phones        atomic.Pointer[[]*Member]
 	vouchers      atomic.Pointer[voucherIndex]
 }
@@ -32,9 +33,15 @@ const recentSlots = 128
 // Len returns the number of members.
 func (r *Roster) Len() int { return r.sets[memberSet].Len() }
 
-// Has reports whether a key is a member's. Unlike Member, it keeps nothing in memory.
+// Has reports whether a key is a member's. Unlike Member, it decodes nothing.
 func (r *Roster) Has(key wire.Key) bool {
-	_, ok := r.sets[memberSet].Get(key[:])
+	if r.recent != nil && r.recent.keys.has(&key) {
+		return true
+	}
+	c, ok := r.sets[memberSet].Get(key[:])
+	if ok && r.recent != nil {
+		r.recent.keys.add((*wire.Key)(c.Record[memberSchema.Skip:]), r.Len())
+	}
 	return ok
 }
 

@@ -78,7 +78,7 @@ func readRemoved(record []byte) (gone Removed, serial uint64, whole bool) {
 
 // Removed finds a removed key.
 func (r *Roster) Removed(key wire.Key) (Removed, bool) {
-	if _, member := r.decoded(key); member {
+	if r.recent != nil && r.Has(key) { // which is quicker than a hash
 		return Removed{}, false
 	}
 	f, alike := fingerprintOf(key), false

@@ -114,9 +114,15 @@ func (v *View) Member(key wire.Key) (*roster.Member, bool) {
 	return v.Roster.Member(key)
 }
 
+// isMember is Member for a caller that needs nothing decoded. A hub asks it of tens of thousands of keys.
+func (v *View) isMember(key wire.Key) bool {
+	_, barred := v.Barred[key]
+	return !barred && v.Roster.Has(key)
+}
+
 // Known reports whether key is a member or a provisional member, rather than a stranger.
 func (v *View) Known(key wire.Key) bool {
-	if _, ok := v.Member(key); ok {
+	if v.isMember(key) {
 		return true
 	}
 	_, provisional := v.Provisional[key]
@@ -125,8 +131,7 @@ func (v *View) Known(key wire.Key) bool {
 
 // IsVoucher reports whether key is a current member and a voucher.
 func (v *View) IsVoucher(key wire.Key) bool {
-	_, ok := v.Member(key)
-	return ok && v.Roster.Authority().IsVoucher(key)
+	return v.Roster.Authority().IsVoucher(key) && v.isMember(key)
 }
 
 // Hubs returns the listed hubs that are vouchers now, sorted by key. The caller must not change them.
