@@ -120,7 +120,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 func (n *Node) followedBy(p *peers.Peer) {
 	if !n.peers.Follows(p) {
 		n.callers.Welcome(p)
-		n.review.Rechoose()
+		n.rechooseFor(p)
 	}
 	p.Follow(n.ev.Now)
 }
@@ -177,14 +177,14 @@ func (n *Node) takeFlags(p *peers.Peer, m Message) {
 		said.NoGateway, said.Older = noGateway, older
 	}
 	if troubled := v.Footing != footing.Served || v.Lost; changed || troubled {
-		n.review.Rechoose()
+		n.rechooseFor(p)
 	}
 }
 
 // hear notes a sign of life.
 func (n *Node) hear(p *peers.Peer) {
 	if !p.Answering() {
-		n.review.Rechoose()
+		n.rechooseFor(p)
 	}
 	n.search.Heard(p)
 	n.names.Reconsider(p)

@@ -87,7 +87,7 @@ func (n *Node) LinkUp(now time.Duration, key wire.Key, dialled bool) {
 	}
 	p.SetLink(now, link)
 	n.hear(p)
-	n.review.Rechoose()
+	n.rechooseFor(p)
 }
 
 // LinkDown reports that a link has ended, or that a dial has failed and left none.
@@ -135,5 +135,5 @@ func (n *Node) unlink(p *peers.Peer) {
 	if p.Role >= peers.Transient && !p.Silent() { // it is asked before it is dialled again
 		n.ask(p, Direct)
 	}
-	n.review.Rechoose()
+	n.rechooseFor(p)
 }

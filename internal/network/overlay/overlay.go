@@ -139,6 +139,7 @@ func (n *Node) begin(now time.Duration) {
 	was := n.ev.View
 	if n.ev.Now, n.ev.View = now, n.view(); n.ev.View != was {
 		n.held.DropEnded()
+		n.peers.RouseAll()
 		n.followView(was)
 	}
 }
@@ -148,14 +149,15 @@ func (n *Node) Tick(now time.Duration) {
 	n.begin(now)
 	n.ev.ClearAlarm()
 	n.pusher.Turns.Tend()
-	for _, p := range n.peers.All() {
-		if n.liveness.Listen(p) {
-			n.search.FellSilent(p)
-			n.review.Rechoose()
-		}
+	n.peers.RouseDue()
+	for _, p := range n.peers.Awake() {
+		n.listen(p)
 	}
 	n.reports.Tend()
-	n.uplink.Tend()
+	level := n.uplink.Level()
+	if n.uplink.Tend(); n.uplink.Level() != level { // which decides how callers are chased
+		n.peers.RouseAll()
+	}
 	n.choose()
 	n.tendSpares()
 	n.judge.Update(n.liveness.Busy())
@@ -165,11 +167,35 @@ func (n *Node) Tick(now time.Duration) {
 	n.servers.Tend()
 	n.peers.ForgetIdle(n.hubs.Has)
 	enlisted := n.judge.Verdict().Alarm == footing.Enlisted
-	for _, p := range n.peers.All() {
+	n.peers.Tend(func(p *peers.Peer) {
 		n.tendLink(p, enlisted)
 		n.check(p)
-	}
+		if n.isCaller(p) { // its rest must end by when it would be given up on
+			n.listen(p)
+		}
+	}, n.isCaller)
 	n.ev.Wake(now + timing.Forget)
+}
+
+func (n *Node) listen(p *peers.Peer) {
+	if n.liveness.Listen(p) {
+		n.search.FellSilent(p)
+		n.rechooseFor(p)
+	}
+}
+
+// isCaller reports whether a peer is off site, and this device has no need of it.
+func (n *Node) isCaller(p *peers.Peer) bool {
+	return p.Role == peers.Unwanted && !n.hubs.Has(p.Key) && !n.ev.Near(p.Key)
+}
+
+// rechooseFor follows a change in how a peer stands.
+func (n *Node) rechooseFor(p *peers.Peer) {
+	if n.isCaller(p) {
+		n.review.Recount(len(n.peers.All()))
+	} else {
+		n.review.Rechoose()
+	}
 }
 
 // Survey follows a change of view or of surroundings. The Node keeps the slices.
@@ -218,6 +244,7 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 func (n *Node) Spread(now time.Duration, o Order) {
 	n.begin(now)
 	n.uplink.OrderCame()
+	n.peers.RouseAll()
 	n.pusher.Push(o)
 	n.partners.OrderCame(o.From)
 }

@@ -174,8 +174,21 @@ func (d *device) do(call func(now time.Duration)) {
 			if d.wakeAt == e.Wake {
 				d.wakeAt = -1
 				d.do(d.Tick)
+				d.wantNoAskOverdue()
 			}
 		})
+	}
+}
+
+// wantNoAskOverdue follows a tick, which may have passed over the callers that rest.
+func (d *device) wantNoAskOverdue() {
+	if d.off || len(d.peers.Awake()) == len(d.peers.All()) {
+		return
+	}
+	for _, p := range d.peers.All() {
+		if at := d.liveness.NextAsk(p); at < d.w.Now()-timing.Grain {
+			d.w.t.Fatalf("at %v, %s has yet to make the ask that was due at %v", d.w.Now(), d.name, at)
+		}
 	}
 }
 

@@ -28,8 +28,8 @@ type Context struct {
 	MovedAt time.Duration
 	Rand    *rand.Rand
 
-	alarm time.Duration
-	sends []datagram.Send
+	alarm, soonest time.Duration
+	sends          []datagram.Send
 }
 
 // New returns a Context whose alarm is due.
@@ -38,7 +38,16 @@ func New(now time.Duration, v *view.View, random *rand.Rand) *Context {
 }
 
 // Wake asks for a tick. One that is due at once waits a moment, to serve all that come together.
-func (c *Context) Wake(at time.Duration) { c.alarm = min(c.alarm, max(at, c.Now+timing.Grain)) }
+func (c *Context) Wake(at time.Duration) {
+	c.alarm, c.soonest = min(c.alarm, max(at, c.Now+timing.Grain)), min(c.soonest, at)
+}
+
+// Soonest returns the first time for which some work asks for a tick, or pace.Never.
+func (c *Context) Soonest(work func()) time.Duration {
+	c.soonest = pace.Never
+	work()
+	return c.soonest
+}
 
 // Due reports whether a time has come, and otherwise arranges to wake for it.
 func (c *Context) Due(at time.Duration) bool {

@@ -130,5 +130,7 @@ func (n *Names) scant() bool {
 }
 
 func (n *Names) neighbourLacks() bool {
-	return slices.ContainsFunc(n.peers.All(), func(p *peers.Peer) bool { return p.Said.Lacking && !p.Silent() && n.peers.Neighbour(p) })
+	return slices.ContainsFunc(n.peers.Awake(), func(p *peers.Peer) bool {
+		return p.Said.Lacking && !p.Silent() && n.peers.Neighbour(p) && n.ev.Near(p.Key)
+	})
 }

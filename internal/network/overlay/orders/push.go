@@ -38,7 +38,7 @@ func NewPusher(ev *event.Context, table *peers.Table, list *hubs.List, at *place
 // Push holds an order, sends it on, and has checks follow it. An old one goes only to neighbours.
 // One that only suspends some keys is held for as long as they all stay suspended.
 func (s *Pusher) Push(o Order) {
-	from, rising := o.From, s.rises(o.From)
+	from, rising := o.From, s.rises(o)
 	held := s.held.add(o, rising && !o.Old)
 	body := held.first
 	var across []wire.Key
@@ -60,12 +60,15 @@ func (s *Pusher) Push(o Order) {
 
 // rises reports whether an order from a peer has yet to reach the hubs. A hub tells its own sources
 // first, and they repeat its work, so that it does not matter how thin its uplink is.
-func (s *Pusher) rises(from wire.Key) bool {
+func (s *Pusher) rises(o Order) bool {
+	from := o.From
 	p := s.peers.Find(from)
 	follower := p != nil && s.peers.Follows(p)
 	switch {
-	case from == s.ev.View.Self, follower && s.hubs.HasSelf():
+	case from == s.ev.View.Self:
 		return true
+	case follower && s.hubs.HasSelf():
+		return !s.hasFallen(o)
 	case s.hubs.Has(from):
 		return false
 	case s.place.Voucher:

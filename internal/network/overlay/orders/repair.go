@@ -127,6 +127,9 @@ func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 		return
 	}
 	p := r.peers.Get(to)
+	if orders = lists.Filter(orders, func(o *order) bool { return r.mayOffer(p, o) }); len(orders) == 0 {
+		return
+	}
 	state := r.repairs.Edit(p.Slot)
 	if r.ev.Now-state.tradedAt < r.tradeGap() {
 		return
@@ -232,7 +235,7 @@ func (r *Repairer) Compare(p *peers.Peer, theirs datagram.Digest) {
 	r.Trade(p.Key, theirs)
 	if state.repeats++; state.repeats <= visitAfter {
 		r.peers.Recheck(p, r.ev.Now+timing.Round<<(state.repeats-1)/2)
-	} else if r.mayVisit(p) && !r.awaitsList(p) {
+	} else if r.mayVisit(p) && !r.awaitsList(p) && !r.leavesVisit(p) {
 		r.visitAt = r.ev.Now + timing.FirstPass
 		r.visitor.Visit(p, timing.Forget)
 	}

@@ -91,6 +91,11 @@ type Peer struct {
 	due time.Duration
 	// followedAt is when it last said that this device is one of its sources, and usedAt when some part last had a use for it.
 	linkedAt, followedAt, usedAt time.Duration
+
+	// While it is resting, no tick before restsUntil tends it.
+	agenda             *agenda
+	restsUntil         time.Duration
+	resting, forgotten bool
 }
 
 // Heard is when it last was, or event.LongAgo.
@@ -161,7 +166,10 @@ func (p *Peer) SetLink(now time.Duration, l Link) {
 }
 
 // AskBy has it asked by a time, whatever its digest.
-func (p *Peer) AskBy(at time.Duration) { p.due, p.unlessEqual = min(p.due, at), false }
+func (p *Peer) AskBy(at time.Duration) {
+	p.due, p.unlessEqual = min(p.due, at), false
+	p.rouse()
+}
 
 // RecheckDue reports whether it is time for an ask that equal digests call off.
 func (p *Peer) RecheckDue(now time.Duration) bool { return p.unlessEqual && p.due <= now }

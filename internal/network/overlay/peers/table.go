@@ -27,6 +27,7 @@ type Table struct {
 	reserves     []wire.Key
 	reserveCheck time.Duration
 	lag          lag
+	agenda       agenda
 }
 
 // NewTable returns an empty table.
@@ -37,34 +38,43 @@ func NewTable(ev *event.Context) *Table {
 // All lists the peers in key order. The caller must not change the list.
 func (t *Table) All() []*Peer { return t.all }
 
-// Find returns the peer with a key, or nil.
-func (t *Table) Find(key wire.Key) *Peer { return t.byKey[key] }
+// Find returns the peer with a key, or nil. It ends the peer's rest.
+func (t *Table) Find(key wire.Key) *Peer {
+	p := t.byKey[key]
+	p.rouse()
+	return p
+}
 
 // Get returns the peer with a key, made if need be.
 func (t *Table) Get(key wire.Key) *Peer {
-	if p := t.byKey[key]; p != nil {
+	if p := t.Find(key); p != nil {
 		return p
 	}
 	const never = event.LongAgo
 	p := &Peer{
-		Key: key, Salt: t.ev.Rand.Uint32(), Slot: t.Slots.Take(), due: pace.Never,
+		Key: key, Salt: t.ev.Rand.Uint32(), Slot: t.Slots.Take(), due: pace.Never, agenda: &t.agenda,
 		heard: never, askedAt: never, answerTo: never, followedAt: never, usedAt: never,
 	}
 	i, _ := slices.BinarySearchFunc(t.all, key, func(p *Peer, key wire.Key) int { return p.Key.Compare(key) })
 	t.all, t.byKey[key] = slices.Insert(t.all, i, p), p
+	t.agenda.awake = append(t.agenda.awake, p)
 	return p
 }
 
 // ForgetIdle drops the peers that nothing has had to do with for a while, but for some that are always kept.
 func (t *Table) ForgetIdle(kept func(wire.Key) bool) {
-	t.all = slices.DeleteFunc(t.all, func(p *Peer) bool {
+	t.agenda.awake = slices.DeleteFunc(t.agenda.awake, func(p *Peer) bool {
 		if t.inUse(p) || kept(p.Key) {
 			return false
 		}
 		t.Slots.Release(&p.Slot)
 		delete(t.byKey, p.Key)
+		p.forgotten = true
 		return true
 	})
+	if len(t.byKey) < len(t.all) {
+		t.all = slices.DeleteFunc(t.all, func(p *Peer) bool { return p.forgotten })
+	}
 }
 
 func (t *Table) inUse(p *Peer) bool {
@@ -151,6 +161,7 @@ func (t *Table) Prompt(p *Peer) {
 // Recheck has a peer asked at a time, unless its digest has come to equal this device's by then.
 func (t *Table) Recheck(p *Peer, at time.Duration) {
 	p.due, p.unlessEqual = min(p.due, at), p.unlessEqual || p.due == pace.Never
+	p.rouse()
 	t.ev.Wake(p.due)
 }
 
