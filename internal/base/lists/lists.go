@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Every reports whether all items satisfy ok.
@@ -75,6 +76,17 @@ func Map[T, U any](items []T, f func(T) U) []U {
 		made[i] = f(item)
 	}
 	return made
+}
+
+// MapAtOnce is Map with a goroutine for each item.
+func MapAtOnce[T, U any](items []T, f func(T) U) []U {
+	results := make([]U, len(items))
+	var work sync.WaitGroup
+	for i, item := range items {
+		work.Go(func() { results[i] = f(item) })
+	}
+	work.Wait()
+	return results
 }
 
 // Few names the first few of some things, and counts the rest.

@@ -2,6 +2,7 @@ package trie
 
 import (
 	"iter"
+	"sync"
 
 	"qmesh/internal/base/wire"
 )
@@ -21,6 +22,19 @@ func (f Forest) top() *node {
 	}
 	n.hash = hashOf(n.encode())
 	return n.sum()
+}
+
+// FinalizeAtOnce hashes most of what each set's Finalize would, on many processors. It pays after hundreds of changes.
+func (f Forest) FinalizeAtOnce() {
+	var work sync.WaitGroup
+	for _, s := range f {
+		for i := range fanout {
+			if kid := s.root.kid(i); kid != nil && kid.state == draft {
+				work.Go(kid.finalize)
+			}
+		}
+	}
+	work.Wait()
 }
 
 // Root returns the commitment to every record.

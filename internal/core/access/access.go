@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -34,7 +35,7 @@ type Answer struct {
 	Log      wire.Hash `json:"log"`
 	Position uint64    `json:"position"`
 	// Devices is sorted by Access, and then by name.
-	Devices []Device `json:"devices"`
+	Devices []*Device `json:"devices"`
 	// Doubts says what the evidence cannot show.
 	Doubts []Doubt `json:"doubts"`
 }
@@ -109,7 +110,7 @@ func (a *Answer) doubtLAN() {
 }
 
 func newAnswer(q Question, period span) Answer {
-	a := Answer{Target: q.Target, Service: "any", From: period.from.time(), Until: period.until.time(), Devices: []Device{}}
+	a := Answer{Target: q.Target, Service: "any", From: period.from.time(), Until: period.until.time(), Devices: []*Device{}}
 	if period.until == period.from+1 {
 		a.Until = a.From
 	}
@@ -127,21 +128,31 @@ func describe(e policy.End) Device {
 	return d
 }
 
-// sorted orders pointers, since a Device is large.
-func sorted(devices []*Device) []Device {
-	slices.SortFunc(devices, func(a, b *Device) int {
-		if a.Access != b.Access {
-			return slices.Index(certainties, a.Access) - slices.Index(certainties, b.Access)
-		} else if a.Name != b.Name {
-			return strings.Compare(a.Name, b.Name)
-		}
-		return cmp.Or(a.Key.Compare(b.Key), a.Hosts.Compare(b.Hosts))
-	})
-	all := make([]Device, len(devices))
-	for i, d := range devices {
-		all[i] = *d
+func compareDevices(a, b *Device) int {
+	if a.Access != b.Access {
+		return slices.Index(certainties, a.Access) - slices.Index(certainties, b.Access)
+	} else if order := strings.Compare(a.Name, b.Name); order != 0 {
+		return order
 	}
-	return all
+	return cmp.Or(a.Key.Compare(b.Key), a.Hosts.Compare(b.Hosts))
+}
+
+// sorted joins some lists in order. It sorts each on a processor of its own, and merges them in pairs.
+func sorted(parts [][]*Device) []*Device {
+	if len(parts) == 1 {
+		slices.SortFunc(parts[0], compareDevices)
+		return append([]*Device{}, parts[0]...)
+	}
+	halves := lists.MapAtOnce([][][]*Device{parts[:len(parts)/2], parts[len(parts)/2:]}, sorted)
+	a, b := halves[0], halves[1]
+	all := make([]*Device, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if compareDevices(a[0], b[0]) > 0 {
+			a, b = b, a
+		}
+		all, a = append(all, a[0]), a[1:]
+	}
+	return append(append(all, a...), b...)
 }
 
 func errNoTarget(text string) error {

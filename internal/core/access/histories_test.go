@@ -38,8 +38,8 @@ func meaning(r *roster.Roster, text string) policy.End {
 func accessAt(a access.Answer, c caller, at time.Time) access.Certainty {
 	for _, wanted := range []access.Certainty{access.Allowed, access.Uncertain, access.IfCutOff} {
 		then := func(p access.Period) bool { return p.Access == wanted && !at.Before(p.From) && at.Before(p.Until) }
-		if slices.ContainsFunc(a.Devices, func(d access.Device) bool {
-			return c.is(d) && (d.Periods == nil && d.Access == wanted || slices.ContainsFunc(d.Periods, then))
+		if slices.ContainsFunc(a.Devices, func(d *access.Device) bool {
+			return c.is(*d) && (d.Periods == nil && d.Access == wanted || slices.ContainsFunc(d.Periods, then))
 		}) {
 			return wanted
 		}
@@ -85,7 +85,7 @@ func (w *world) compare(a access.Answer, q access.Question, at time.Time, exact 
 		if d.Access != access.Allowed && d.Why == "" || len(d.Rules) == 0 {
 			w.t.Fatalf("no reason is given for %+v", d)
 		}
-		for _, c := range callers(d) {
+		for _, c := range callers(*d) {
 			says := accessAt(a, c, at)
 			unseenSuspension := d.Suspendable && len(e.suspended) > 0 && slices.ContainsFunc(a.Doubts, func(d access.Doubt) bool { return d.Cause == "no-notes" })
 			if seen[says]++; !slices.Contains(fresh, c) && (says == access.Allowed && !unseenSuspension || says == access.Uncertain && exact) {
@@ -158,7 +158,7 @@ func (w *world) compareNow(q access.Question, at time.Time) {
 	w.need(err)
 	var listed []caller
 	for _, d := range a.Devices {
-		listed = append(listed, callers(d)...)
+		listed = append(listed, callers(*d)...)
 	}
 	passed := w.passing(e, at, meaning(e.roster, q.Target), q.Service.Port)
 	for _, c := range slices.Concat(listed, passed) {

@@ -21,18 +21,15 @@ func Now(p Present, q Question) (Answer, error) {
 	if err != nil || target.Member == nil && !known(v.Roster, q.Target) {
 		return a, cmp.Or(err, errNoTarget(q.Target))
 	}
-	s := newScene(v.Roster, target)
-	var devices []*Device
-	for m := range v.Roster.Scan() {
-		for _, source := range s.sources(m) {
-			if rules := s.quote(v.Roster, source, policy.Grants(v, now, source, target, q.Service)); rules != nil {
-				d := describe(source)
-				d.Access, d.Rules = Allowed, rules
-				devices = append(devices, &d)
-			}
+	a.Devices = sorted(judgeAll(v.Roster, newScene(v.Roster, target), func(s *scene, source policy.End) *Device {
+		rules := s.quote(v.Roster, source, policy.Grants(v, now, source, target, q.Service))
+		if rules == nil {
+			return nil
 		}
-	}
-	a.Devices = sorted(devices)
+		d := describe(source)
+		d.Access, d.Rules = Allowed, rules
+		return &d
+	}))
 	switch {
 	case target.Member == nil:
 		a.doubt("absent", "The target has been removed.")

@@ -97,7 +97,7 @@ func (s *sweep) addDoubts(a *Answer, e Evidence, last int) {
 	if e.Notes == nil {
 		a.doubt("no-notes", "A file dates changes only by the admins' clocks, and removals by when they were proposed. A voucher's own answer is closer.")
 	}
-	switch suspendable := slices.ContainsFunc(a.Devices, func(d Device) bool { return d.Suspendable }); {
+	switch suspendable := slices.ContainsFunc(a.Devices, func(d *Device) bool { return d.Suspendable }); {
 	case suspendable && e.Notes == nil:
 		a.doubt("suspensions", "The log does not record suspensions, so a device marked suspendable may have been shut out then.")
 	case suspendable:

@@ -105,6 +105,27 @@ func (s *scene) sources(m *roster.Member) []policy.End {
 	return ends
 }
 
+// judgeAll has every source in a roster judged, on many processors, and returns the results that are not nil.
+// The judge gets a copy of the scene that no other is using, and must keep no pointer to a source's member.
+func judgeAll[T any](r *roster.Roster, s *scene, judge func(*scene, policy.End) *T) [][]*T {
+	shares := make([]int, roster.Shares)
+	for i := range shares {
+		shares[i] = i
+	}
+	return lists.MapAtOnce(shares, func(share int) (results []*T) {
+		own := *s
+		own.rules = map[policy.Grant]*Rule{}
+		for m := range r.ScanShare(share) {
+			for _, source := range own.sources(m) {
+				if result := judge(&own, source); result != nil {
+					results = append(results, result)
+				}
+			}
+		}
+		return results
+	})
+}
+
 // quote returns the rules of some grants. A rule that names only a few of a source's machines is left to their own line.
 func (s *scene) quote(r *roster.Roster, source policy.End, grants []policy.Grant) (rules []*Rule) {
 	for _, g := range grants {

@@ -57,22 +57,24 @@ func (s *sweep) enter(position int, r *roster.Roster, changes []roster.Change) e
 		for key := range affected(old, r, changes) {
 			if m, ok := old.Member(key); ok {
 				for _, e := range was.sources(m) {
-					s.turn(s.totals[sourceOf(e)], position, verdict{})
+					s.turn(s.totals[sourceOf(e)], position, refused)
 				}
 			}
 			if m, ok := r.Member(key); ok {
-				s.judgeMember(position, m)
+				for _, e := range is.sources(m) {
+					s.record(position, s.judge(is, e))
+				}
 			}
 		}
 		return nil
 	}
 	s.scene = is
 	for _, t := range s.totals {
-		s.turn(t, position, verdict{})
+		s.turn(t, position, refused)
 	}
 	if target.Member != nil {
-		for m := range r.Scan() {
-			s.judgeMember(position, m)
+		for _, v := range slices.Concat(judgeAll(r, is, s.judge)...) {
+			s.record(position, v)
 		}
 	}
 	return nil
@@ -103,23 +105,24 @@ func affected(old, r *roster.Roster, changes []roster.Change) map[wire.Key]bool 
 	return all
 }
 
-func (s *sweep) judgeMember(position int, m *roster.Member) {
-	for _, e := range s.scene.sources(m) {
-		v := s.judge(e)
-		if v.pieces == nil {
-			continue
-		}
-		t := s.totals[sourceOf(e)]
-		if t == nil {
-			t = &total{since: s.first}
-			s.totals[sourceOf(e)] = t
-		}
-		s.turn(t, position, v)
+func (s *sweep) record(position int, v *verdict) {
+	if v == nil {
+		return
 	}
+	t := s.totals[v.source]
+	if t == nil {
+		t = &total{verdict: refused, since: s.first}
+		s.totals[v.source] = t
+	}
+	s.turn(t, position, v)
 }
+
+// refused is the verdict on a source that no gate would pass.
+var refused = new(verdict)
 
 // A verdict is what one roster gives a source over the period.
 type verdict struct {
+	source source
 	device Device
 	// pieces are in order, and leave out the times at which no gate would pass it.
 	pieces []piece
@@ -134,9 +137,10 @@ type piece struct {
 	why    string
 }
 
-// judge asks the gate about each piece of the period.
-func (s *sweep) judge(e policy.End) (v verdict) {
-	parties := append(carriers(s.roster, e), s.scene.carriers...)
+// judge asks the gate about each piece of the period. It returns nil if no gate would ever pass the source.
+func (s *sweep) judge(in *scene, e policy.End) *verdict {
+	var pieces []piece
+	parties := append(carriers(s.roster, e), in.carriers...)
 	for at := s.period.from; at < s.period.until; {
 		p := piece{span: span{at, s.nextTurn(at, parties)}}
 		at = p.until
@@ -146,20 +150,21 @@ func (s *sweep) judge(e policy.End) (v verdict) {
 		}
 		for i, since := range begun {
 			barred, why := s.barred(parties, p.from, since)
-			grants := policy.Grants(&view.View{Roster: s.roster, Origin: int64(p.from), Barred: barred}, clock.Time{}, e, s.scene.target, s.service)
-			if p.rules = s.scene.quote(s.roster, e, grants); p.rules != nil {
+			grants := policy.Grants(&view.View{Roster: s.roster, Origin: int64(p.from), Barred: barred}, clock.Time{}, e, in.target, s.service)
+			if p.rules = in.quote(s.roster, e, grants); p.rules != nil {
 				p.access = certainties[i]
-				v.pieces = append(v.pieces, p)
+				pieces = append(pieces, p)
 			}
 			if p.why = why; p.rules != nil || barred == nil {
 				break
 			}
 		}
 	}
-	if v.pieces != nil {
-		v.device = describe(e)
-		v.device.Suspendable = s.scene.suspendable(e) || s.scene.suspendable(s.scene.target)
+	if pieces == nil {
+		return nil
 	}
+	v := &verdict{sourceOf(e), describe(e), pieces}
+	v.device.Suspendable = in.suspendable(e) || in.suspendable(in.target)
 	return v
 }
 

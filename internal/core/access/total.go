@@ -3,15 +3,17 @@ package access
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/core/roster"
 )
 
 // A total sums up what the rosters so far have given one source.
 type total struct {
 	// verdict holds from the position since on, and before held until there.
-	verdict verdict
+	verdict *verdict
 	before  []piece
 	since   int
 
@@ -25,7 +27,7 @@ type total struct {
 }
 
 // turn gives a source another verdict from a position on. A source with no total has nothing to lose.
-func (s *sweep) turn(t *total, position int, v verdict) {
+func (s *sweep) turn(t *total, position int, v *verdict) {
 	if t == nil {
 		return
 	}
@@ -89,35 +91,47 @@ func merged(earlier *Device, d Device, p piece) *Device {
 }
 
 // finish ends the sweep before a position.
-func (s *sweep) finish(end int) []Device {
-	devices := make([]*Device, 0, len(s.totals))
-	for _, t := range s.totals {
-		s.count(t, end)
-		if beginning := s.entries[0]; beginning.until > s.period.from {
-			t.doubtful, t.unsettled = t.doubtful.with(beginning), cmp.Or(t.unsettled, "the log began "+beginning.String())
-		}
-		sure := t.possible.without(t.doubtful)
-		d, parts := t.fresh, [...]spans{sure, t.possible.without(sure), t.stale.without(t.possible)}
-		switch {
-		case len(sure) > 0:
-			d.Access = Allowed
-		case len(t.possible) > 0:
-			d.Access, d.Why = Uncertain, t.unsettled
-		case len(t.stale) > 0:
-			d = t.old
-			d.Access, d.Why = IfCutOff, t.ended
-		default:
-			continue
-		}
-		for i, part := range parts {
-			for _, p := range part {
-				if p != s.period {
-					d.Periods = append(d.Periods, Period{p.from.time(), p.until.time(), certainties[i]})
-				}
+func (s *sweep) finish(end int) []*Device {
+	all := slices.Collect(maps.Values(s.totals))
+	if len(all) == 0 {
+		return []*Device{}
+	}
+	return sorted(lists.MapAtOnce(slices.Collect(slices.Chunk(all, 1+len(all)/roster.Shares)), func(share []*total) (devices []*Device) {
+		for _, t := range share {
+			if d := s.conclude(t, end); d != nil {
+				devices = append(devices, d)
 			}
 		}
-		lists.Sort(d.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
-		devices = append(devices, d)
+		return devices
+	}))
+}
+
+// conclude returns nil for a source that no gate may have passed.
+func (s *sweep) conclude(t *total, end int) *Device {
+	s.count(t, end)
+	if beginning := s.entries[0]; beginning.until > s.period.from {
+		t.doubtful, t.unsettled = t.doubtful.with(beginning), cmp.Or(t.unsettled, "the log began "+beginning.String())
 	}
-	return sorted(devices)
+	sure := t.possible.without(t.doubtful)
+	d, parts := t.fresh, [...]spans{sure, t.possible.without(sure), t.stale.without(t.possible)}
+	switch {
+	case len(sure) > 0:
+		d.Access = Allowed
+	case len(t.possible) > 0:
+		d.Access, d.Why = Uncertain, t.unsettled
+	case len(t.stale) > 0:
+		d = t.old
+		d.Access, d.Why = IfCutOff, t.ended
+	default:
+		return nil
+	}
+	for i, part := range parts {
+		for _, p := range part {
+			if p != s.period {
+				d.Periods = append(d.Periods, Period{p.from.time(), p.until.time(), certainties[i]})
+			}
+		}
+	}
+	lists.Sort(d.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
+	return d
 }

@@ -43,6 +43,7 @@ func OpenHistory(b Bundle, scheme wire.Scheme) (*History, error) {
 	}
 	b.Log, b.Past = id, nil
 	h := &History{Entries: make([]PastEntry, len(records)), Mandates: b.Checkpoint.Mandates()}
+	clear(h.Entries) // or the workers fault its pages in twice, and interrupt each other
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	workers.Go(func() (err error) {
@@ -91,32 +92,47 @@ func (h *History) read(records []Record, start, end int, scope wire.Scope) error
 	return nil
 }
 
-// Advance applies at most so many entries and bytes at once. More would often remove more devices than a roster keeps the places of.
-const batchEntries, batchBytes = 200, 128 << 10
+// Advance applies at most so many entries, bytes and removals at once. With more removals than a roster keeps the places of, it would number those otherwise.
+const batchEntries, batchBytes, batchRemovals = 1000, 2 << 20, roster.MaxPlaces - 1
+
+// batch returns the first of some entries that Advance applies as one.
+func batch(entries []PastEntry) []PastEntry {
+	var size, removals int
+	for i := range entries {
+		size += len(entries[i].Entry.Body)
+		for j := range entries[i].Changes {
+			removals += len(entries[i].Changes[j].Remove)
+		}
+		if i == batchEntries || size > batchBytes || removals > batchRemovals {
+			return entries[:max(i, 1)]
+		}
+	}
+	return entries
+}
 
 // Advance returns the membership after the entry at position to, given that before the entry at from.
 // It applies many entries as one, which is several times quicker. That nearly always gives the same roster, and the header's root shows whether it has.
 func (h *History) Advance(r *roster.Roster, from, to int) (_ *roster.Roster, err error) {
 	for from <= to && err == nil {
-		end, size := from+1, len(h.Entries[from].Entry.Body)
-		for ; end <= min(to, from+batchEntries-1) && size+len(h.Entries[end].Entry.Body) <= batchBytes; end++ {
-			size += len(h.Entries[end].Entry.Body)
-		}
-		r, err = applyRun(r, h.Entries[from:end])
-		from = end
+		run := batch(h.Entries[from : to+1])
+		r, err = applyRun(r, run)
+		from += len(run)
 	}
 	return r, err
 }
 
 func applyRun(r *roster.Roster, run []PastEntry) (*roster.Roster, error) {
-	var changes []roster.Change
+	changes := make([]roster.Change, 0, len(run))
 	for i := range run {
 		changes = append(changes, run[i].Changes...)
 	}
 	last := &run[len(run)-1].Entry.Header
-	if next, _ := r.Apply(changes...); next.Root() == last.Members {
+	if next, ok := r.Replay(last.Members, changes...); ok {
 		return next, nil
 	} else if len(run) == 1 {
+		if next, _ = r.Apply(changes...); next.Root() == last.Members {
+			return next, nil
+		}
 		return nil, fmt.Errorf("%w: entry %d does not commit to what follows from its parent", ErrInvalid, last.Position)
 	}
 	var err error

@@ -24,6 +24,17 @@ func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, p
 	return r.newDraft().applyAll(judges, changes)
 }
 
+// Replay is a quicker Apply for changes whose outcome is known: it reports whether they give the roster with a root.
+// It takes for granted that what they add is new, and checks only the outcome. If that differs, use Apply.
+func (r *Roster) Replay(root wire.Hash, changes ...Change) (next *Roster, ok bool) {
+	d := r.newDraft()
+	d.replaying = true
+	if next, _ = d.applyAll(r.Authority(), changes); next.root != root {
+		return nil, false
+	}
+	return next, true
+}
+
 // Reflects reports whether r is already as a change would make it, if no concurrent change overruled any part.
 func (r *Roster) Reflects(c Change) bool {
 	d := r.newDraft()
@@ -33,7 +44,7 @@ func (r *Roster) Reflects(c Change) bool {
 }
 
 func (r *Roster) newDraft() *draft {
-	d := &draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget, ends: map[Expiry]int{}}
+	d := &draft{Roster: new(*r), parent: r, authority: *r.Authority(), work: entryBudget, ends: map[Expiry]int{}, moves: map[string]int{}}
 	d.settings.Pools, d.recent, d.edited = slices.Clone(d.settings.Pools), nil, map[string]Network{}
 	return d
 }
@@ -72,11 +83,15 @@ type draft struct {
 	problems []error
 	// ends holds what commit has yet to add to the multiset of expiries.
 	ends map[Expiry]int
+	// moves holds what it has yet to add to the count of each home.
+	moves map[string]int
 	// change is the place of the change in hand.
 	change int
 	work   budget
 	// revised means that members are edited as by a change with a revision, though this one has none.
 	revised bool
+	// replaying means that the caller checks the root, so that refusals which are rare and costly need not be looked for.
+	replaying bool
 	// resumable holds the pairs that were ended concurrently with the change in hand.
 	resumable []endedPair
 }
@@ -94,14 +109,18 @@ func (d *draft) apply(written *Change, parent *Authority) {
 		d.note(fmt.Sprintf("network %.70q", edit.Name), Change{Networks: []NetworkEdit{part}}, d.editNetwork(edit))
 	}
 	for i, key := range c.Remove {
-		d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, d.remove(key))
+		if err := d.remove(key); err != nil {
+			d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, err)
+		}
 	}
 	for i, m := range c.Add {
 		old, add := c.Replaced(m.Key), d.add
 		if old != (wire.Key{}) {
 			add = func(m Member) error { return d.replace(old, m, c.Warrant != nil) }
 		}
-		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1], Replaces: old}, add(m))
+		if err := add(m); err != nil {
+			d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1], Replaces: old}, err)
+		}
 	}
 	edit := d.edit
 	if c.Seen > 0 || d.revised {

@@ -13,6 +13,9 @@ func (d *draft) changeVouchers(c *Change) error {
 	if len(c.AddVouchers)+len(c.DropVouchers) > 0 {
 		// This also drops a last voucher that stayed in the set after its removal.
 		vouchers := slices.DeleteFunc(amend(d.authority.Vouchers, c.DropVouchers, c.AddVouchers), func(key wire.Key) bool {
+			if d.replaying && !slices.Contains(c.AddVouchers, key) {
+				return false
+			}
 			m, ok := d.Member(key)
 			unfit := !ok || m.Phone()
 			if unfit && !d.authority.IsVoucher(key) {

@@ -9,7 +9,11 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-func (d *draft) add(m Member) error {
+// checkNewKeys says why a device's keys cannot join.
+func (d *draft) checkNewKeys(m *Member) error {
+	if d.replaying && !d.Has(m.Key) {
+		return nil
+	}
 	_, tunnelTaken := d.ByTunnel(m.Tunnel)
 	switch {
 	case d.isRemoved(m.Key):
@@ -23,6 +27,13 @@ func (d *draft) add(m Member) error {
 	case d.Format() >= TreeFormat && d.crowded(m.Key):
 		return fmt.Errorf("%w: %d members' keys begin as this one does; join again with new keys", ErrLimit, maxAlike)
 	}
+	return nil
+}
+
+func (d *draft) add(m Member) error {
+	if err := d.checkNewKeys(&m); err != nil {
+		return err
+	}
 	m.StandsBy, m.Shared, m.Dials, m.Era = wire.Key{}, nil, d.firstDials(m.Via), 0
 	if err := d.admit(&m); err != nil {
 		return err
@@ -33,7 +44,7 @@ func (d *draft) add(m Member) error {
 		return err
 	}
 	wanted := m.Name
-	for n := 2; d.hasName(m.Name); n++ {
+	for n := 2; !d.replaying && d.hasName(m.Name); n++ {
 		tail := fmt.Sprintf("-%d", n)
 		m.Name = wanted[:min(len(wanted), MaxName-len(tail))] + tail
 	}

@@ -196,6 +196,9 @@ func (t *subnetTable) at(route Route) *Subnet {
 
 // differing cuts off the routers with which two lists both begin or end, so that a change to one gateway costs little.
 func differing(a, b []*Member) (_, _ []*Member) {
+	if len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] {
+		return nil, nil
+	}
 	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
 		a, b = a[1:], b[1:]
 	}

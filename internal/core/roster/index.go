@@ -189,7 +189,7 @@ func (d *draft) index(m *Member, by int) {
 	if m.Phone() {
 		d.phones.change(&d.parent.phones, clueTo(m.Key, m.Via[:]), by)
 	}
-	if d.countHome(m.Networks[0], by); m.Expires != 0 {
+	if d.moves[m.Networks[0]] += by; m.Expires != 0 {
 		d.ends[m.Expires] += by
 	}
 	if len(m.Routes) == 0 {

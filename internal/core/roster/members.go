@@ -170,20 +170,34 @@ func (r *Roster) Keys() iter.Seq[wire.Key] {
 }
 
 // Members yields every member, in the order of Keys. It decodes them all, so it is for commands, and not for each entry.
-func (r *Roster) Members() iter.Seq[*Member] { return r.walk(func() *Member { return new(Member) }) }
+func (r *Roster) Members() iter.Seq[*Member] {
+	return r.walk(r.sets[memberSet].All(), func() *Member { return new(Member) })
+}
 
 // Scan is Members at half the cost, for a caller that keeps no pointer to a member. It may keep their fields.
-func (r *Roster) Scan() iter.Seq[*Member] {
+func (r *Roster) Scan() iter.Seq[*Member] { return r.scan(r.sets[memberSet].All()) }
+
+// Shares is how many ScanShare divides the members into.
+const Shares = 1 << shareBits
+
+const shareBits = 4
+
+// ScanShare is Scan for one share of the members, so that processors can take one each.
+func (r *Roster) ScanShare(share int) iter.Seq[*Member] {
+	return r.scan(r.sets[memberSet].Under(uint64(share)<<(64-shareBits), shareBits))
+}
+
+func (r *Roster) scan(records iter.Seq[trie.Cursor]) iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
 		var one Member
-		r.walk(func() *Member { return &one })(yield)
+		r.walk(records, func() *Member { return &one })(yield)
 	}
 }
 
-func (r *Roster) walk(room func() *Member) iter.Seq[*Member] {
+func (r *Roster) walk(records iter.Seq[trie.Cursor], room func() *Member) iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
 		decoder := newMemberDecoder()
-		for c := range r.sets[memberSet].All() {
+		for c := range records {
 			m := trie.Kept[Member](c)
 			if m == nil && r.Len() <= fewMembers {
 				m = trie.Keep(c, decodeMember)

@@ -90,8 +90,16 @@ func (d *draft) commit() {
 		d.fileSettings()
 		d.filePlaces()
 	}
+	if d.replaying {
+		d.sets.FinalizeAtOnce()
+	}
 	for _, set := range d.sets {
 		set.Finalize()
+	}
+	for home, by := range d.moves {
+		if by != 0 {
+			d.countHome(home, by)
+		}
 	}
 	countEnds(d.ends, d.sets[networkSet].Beyond(d.parent.sets[networkSet]), +1)
 	countEnds(d.ends, d.parent.sets[networkSet].Beyond(d.sets[networkSet]), -1)

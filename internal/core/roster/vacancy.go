@@ -40,6 +40,9 @@ func (r *Roster) Vacancies() []Vacancy { return r.settings.Vacancies }
 // Closed returns the subnets that wait for the admins.
 func (r *Roster) Closed() []Vacancy {
 	closed := slices.DeleteFunc(slices.Clone(r.Vacancies()), func(v Vacancy) bool { return v.Released })
+	if r.Format() >= SubnetFormat {
+		return closed
+	}
 	for _, p := range r.settings.Places {
 		closed = append(closed, r.handedTo(p)...)
 	}

@@ -47,6 +47,7 @@ func DecodeEach(h *chain.HistoryReader, take func(int, chain.Record) error) (err
 func DecodeHistory(data []byte) (chain.Bundle, error) {
 	if h, err := chain.ReadHistory(bytes.NewReader(data), len(data)); err == nil {
 		past := make([]chain.Record, h.Count)
+		clear(past) // or the workers fault its pages in twice, and interrupt each other
 		if DecodeEach(h, func(i int, r chain.Record) error { past[i] = r; return nil }) == nil {
 			h.Bundle.Past = past
 			return h.Bundle.AsFile()

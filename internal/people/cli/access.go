@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"net"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/access"
 	"qmesh/internal/core/chain"
@@ -66,22 +72,62 @@ then, or "if-cut-off" if it had lost its access less than a lease before.`,
 	return a.withJSON(cmd)
 }
 
+// printAccess formats a long answer in shares, on many processors.
 func (a *app) printAccess(answer access.Answer, err error) error {
 	if err != nil {
 		return err
 	}
-	return report(a, answer, func() {
-		a.printf("%s", audit.AccessHeading(answer))
-		if len(answer.Devices) > 0 {
-			t := newTable(a.Stdout, audit.AccessColumns...)
-			for i := range answer.Devices {
-				t.row(audit.AccessRow(&answer.Devices[i])...)
-			}
-			t.flush()
+	shares := slices.Collect(slices.Chunk(answer.Devices, 1+len(answer.Devices)/runtime.GOMAXPROCS(0)))
+	if a.json {
+		return a.printAccessJSON(answer, shares)
+	}
+	a.printf("%s", audit.AccessHeading(answer))
+	if len(answer.Devices) > 0 {
+		t := newTable(a.Stdout, audit.AccessColumns...)
+		for _, part := range lists.MapAtOnce(shares, accessTable) {
+			t.extend(part)
 		}
-		a.printf("log %s, up to entry %d", answer.Log, answer.Position)
-		for _, d := range answer.Doubts {
-			a.printf("note: %s", d.Text)
-		}
+		t.flush()
+	}
+	a.printf("log %s, up to entry %d", answer.Log, answer.Position)
+	for _, d := range answer.Doubts {
+		a.printf("note: %s", d.Text)
+	}
+	return nil
+}
+
+func accessTable(devices []*access.Device) *table {
+	t := new(table)
+	for _, d := range devices {
+		t.row(audit.AccessRow(d)...)
+	}
+	return t
+}
+
+func (a *app) printAccessJSON(answer access.Answer, shares [][]*access.Device) error {
+	answer.Devices = []*access.Device{}
+	frame, err := json.Marshal(answer)
+	type encoded struct {
+		list []byte
+		err  error
+	}
+	parts := lists.MapAtOnce(shares, func(devices []*access.Device) (e encoded) {
+		e.list, e.err = json.Marshal(devices)
+		return e
 	})
+	const opening = `"devices":[` // which no string can hold, since its quotes would be escaped
+	before, after, _ := bytes.Cut(frame, []byte(opening))
+	pieces := net.Buffers{before, []byte(opening)}
+	for i, part := range parts {
+		if err = cmp.Or(err, part.err); err != nil {
+			break
+		} else if i > 0 {
+			pieces = append(pieces, []byte(","))
+		}
+		pieces = append(pieces, part.list[1:len(part.list)-1])
+	}
+	if pieces = append(pieces, after, []byte("\n")); err == nil {
+		_, err = pieces.WriteTo(a.Stdout)
+	}
+	return err
 }

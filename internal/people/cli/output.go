@@ -65,6 +65,17 @@ func (t *table) row(cells ...string) {
 	t.rows = append(t.rows, clean)
 }
 
+// extend adds the rows of another table.
+func (t *table) extend(other *table) {
+	t.rows = append(t.rows, other.rows...)
+	for i, width := range other.widths {
+		if i == len(t.widths) {
+			t.widths = append(t.widths, 0)
+		}
+		t.widths[i] = max(t.widths[i], width)
+	}
+}
+
 // flush pads the cells itself: text/tabwriter leaves spaces at the ends of lines,
 // and is slow at 9,800 rows.
 func (t *table) flush() {

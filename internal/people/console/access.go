@@ -65,7 +65,7 @@ func (in *inquirer) ask(r *http.Request) (accessView, error) {
 	devices := q.answer.Devices
 	v := accessView{Heading: audit.AccessHeading(q.answer), Doubts: q.answer.Doubts, Start: max(0, min(start, len(devices)-1)), Total: len(devices)}
 	for i := v.Start; i < min(v.Start+accessPage, len(devices)); i++ {
-		v.Rows = append(v.Rows, audit.AccessRow(&devices[i]))
+		v.Rows = append(v.Rows, audit.AccessRow(devices[i]))
 	}
 	return v, nil
 }
