@@ -51,7 +51,7 @@ func (n *Node) Moved(now time.Duration) {
 		n.ranking.Moved(p)
 		n.surveyor.Moved(p)
 	}
-	n.dialer.HangUpOn(func(wire.Key) bool { return true })
+	n.dialer.Moved()
 	n.gained()
 }
 

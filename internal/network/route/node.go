@@ -156,7 +156,7 @@ func (n *Node) Flush() Effects {
 func (n *Node) snapshot(p *peers.Peer) Snapshot {
 	s := Snapshot{
 		Key: p.Key, Limit: p.Limit, Relayed: p.Path.Relayed(), Hops: slices.Clone(p.Proven()), Gone: n.peers.Find(p.Key) != p,
-		Turn: max(n.crowd.Turn(p), n.crowd.FarTurn(p)), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
+		NeedsTCP: !n.ev.Within(timing.Idle, p.HeardByUDP), Turn: max(n.crowd.Turn(p), n.crowd.FarTurn(p)), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
 	}
 	if !n.search.Searching(p) {
 		s.Hop, s.Relays = p.Path.Hop, slices.Clone(p.Path.Through())
@@ -224,6 +224,7 @@ func (n *Node) Tick(now time.Duration) {
 		ev.Wake(ev.ChoresAt)
 	}
 	n.replayEarly()
+	n.dialer.Tend()
 	n.peers.VisitBusy(func(p *peers.Peer) {
 		n.mtu.Tend(p)
 		n.watch.Tend(p)

@@ -118,6 +118,8 @@ const (
 	Queued = 2 * time.Second
 	// Unacked is how long what has entered may go unacknowledged, before the connection is dropped with all that it holds.
 	Unacked = 10 * time.Second
+	// HeadStart is how long most devices of a large mesh leave UDP to itself before they dial.
+	HeadStart = 3 * time.Second
 	// A connection is opened within Dial, claimed by a key within Claim, and closed after StreamIdle.
 	Dial, Claim, StreamIdle = 6 * time.Second, 10 * time.Second, 90 * time.Second
 )

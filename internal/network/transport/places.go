@@ -8,7 +8,8 @@ import (
 	"sync/atomic"
 )
 
-const maxAccepted = 2048
+// Of maxAccepted connections, openingRoom may always be opening, unless members need their places.
+const maxAccepted, openingRoom = 2048, 512
 
 // A place is held by one accepted TCP connection.
 type place struct {
@@ -28,22 +29,25 @@ func sourceOf(addr netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()
 }
 
-// take finds a place for a connection, unless members hold them all. If none is free, the source with
-// the most strangers' connections loses its oldest. So strangers can push out only each other.
-func (all *places) take(p *place, isMembers func(*place) bool) bool {
+// A claim says who holds a connection.
+type claim uint8
+
+const (
+	// unclaimed is a stranger's, or one that is still opening.
+	unclaimed claim = iota
+	// spare is that of a member whose datagrams have lately come too, and needed that of any other.
+	spare
+	needed
+
+	claims
+)
+
+// take finds a place for a connection, unless all are needed.
+func (all *places) take(p *place, claimOf func(*place) claim) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if len(all.held) >= maxAccepted {
-		counts, most, victim := map[netip.Prefix]int{}, 0, -1
-		for i, other := range slices.Backward(all.held) {
-			if isMembers(other) {
-				continue
-			}
-			counts[other.source]++
-			if n := counts[other.source]; n >= most {
-				most, victim = n, i
-			}
-		}
+		victim := all.victim(claimOf)
 		if victim < 0 {
 			return false
 		}
@@ -52,6 +56,28 @@ func (all *places) take(p *place, isMembers func(*place) bool) bool {
 	}
 	all.held = append(all.held, p)
 	return true
+}
+
+// victim returns the place to give up, or -1. The oldest spare one makes room for openings. Once those have their room, the
+// source with the most unclaimed ones loses its oldest, so that strangers push out only each other.
+func (all *places) victim(claimOf func(*place) claim) int {
+	counts, most, opening := map[netip.Prefix]int{}, 0, 0
+	oldestSpare, stranger := -1, -1
+	for i, p := range slices.Backward(all.held) {
+		switch claimOf(p) {
+		case spare:
+			oldestSpare = i
+		case unclaimed:
+			opening++
+			if counts[p.source]++; counts[p.source] >= most {
+				most, stranger = counts[p.source], i
+			}
+		}
+	}
+	if opening < openingRoom && oldestSpare >= 0 {
+		return oldestSpare
+	}
+	return stranger
 }
 
 func (all *places) free(p *place) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,7 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,8 @@ type streams struct {
 	cancels  concurrent[route.Hop, *context.CancelFunc]
 	serial   atomic.Uint64
 	accepted places
-	// turnstile is passed by the readers of them all, for control traffic.
-	turnstile   sync.Mutex
+	// lines hold the frames that wait for the node, by their connection's claim.
+	lines       [claims]errands
 	onConnected atomic.Pointer[func(wire.Key)]
 }
 
@@ -58,6 +59,9 @@ func (all *streams) close(hop route.Hop) {
 func (m *Mux) listenTCP() (err error) {
 	if m.loopback() {
 		return nil
+	}
+	for c := range claims {
+		m.streams.lines[c].waiting.patience = timing.Queued
 	}
 	if m.tls, err = TLSConfig(m.config.Key); err != nil {
 		return err
@@ -127,7 +131,7 @@ func (m *Mux) accept(l net.Listener) {
 		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
 		p := &place{conn: conn, source: sourceOf(remote.Addr())}
-		if !m.admit(route.Hop{Addr: remote}, false) || !m.streams.accepted.take(p, m.isMembers) {
+		if !m.admit(route.Hop{Addr: remote}, false) || !m.streams.accepted.take(p, func(other *place) claim { return m.claimOn(other.stream.Load()) }) {
 			conn.Close()
 			continue
 		}
@@ -141,10 +145,18 @@ func (m *Mux) accept(l net.Listener) {
 	}
 }
 
-// isMembers reports whether a member has claimed a connection.
-func (m *Mux) isMembers(p *place) bool {
-	s := p.stream.Load()
-	return s != nil && member(m.config.View(), m.table.byHop.get(s.origin())) != nil
+// claimOn takes nil for a connection that has yet to be served.
+func (m *Mux) claimOn(s *stream) claim {
+	if s == nil {
+		return unclaimed
+	}
+	switch owner := member(m.config.View(), m.table.byHop.get(s.origin())); {
+	case owner == nil:
+		return unclaimed
+	case owner.NeedsTCP:
+		return needed
+	}
+	return spare
 }
 
 func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
@@ -216,12 +228,23 @@ func (m *Mux) serve(ctx context.Context, conn *tls.Conn, remote netip.AddrPort, 
 	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
 }
 
-// receiveFrames gives all the connections together no more turns than one of the port's readers has. If each had as many,
-// a busy hub would all but stop reading datagrams, and so the callers that still sent them would dial too.
+// receiveFrames never waits for the node, since a whole site's tunnels may be next on the connection. What needs the node goes in
+// the line for the connection's claim. So a crowd that has turned to TCP gets no more turns than one of the port's readers, and
+// holds up nobody who has no other way. See journal/walled-sites.md.
 func (m *Mux) receiveFrames(s *stream, data []byte, segment int) {
-	if first := packet.Parse(data[:segment], make([]packet.Header, 0, packet.MaxRelays)); first.Lane() != packet.DataLane && !first.IsRemoval() {
-		m.streams.turnstile.Lock()
-		defer m.streams.turnstile.Unlock()
+	from, pkt := s.origin(), packet.Parse(data[:segment], nil)
+	run := packet.Run{Data: data, Segment: segment, Skip: segment - len(pkt.Body)}
+	switch {
+	case pkt.Type == packet.Tunnel && isTunnel(run) && m.pass(pkt, run, from, nil):
+	case len(data) > segment:
+		for one := range slices.Chunk(data, segment) {
+			m.receiveFrames(s, one, len(one))
+		}
+	case pkt.Type == packet.Link && m.pass(pkt, run, from, nil):
+	case pkt.IsRemoval():
+		m.receive(data, segment, 0, from, nil)
+	default:
+		own := bytes.Clone(data)
+		m.errand(&m.streams.lines[m.claimOn(s)], packet.ID(from.Stream), len(own), func() { m.receive(own, len(own), 0, from, nil) })
 	}
-	m.receive(data, segment, 0, s.origin(), nil)
 }

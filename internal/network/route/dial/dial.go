@@ -35,6 +35,8 @@ type Dialer struct {
 	load     Load
 
 	dials []*dial
+	// farUDPAt is when a datagram last came from beyond the LAN, at this address.
+	farUDPAt time.Duration
 }
 
 // A dial is one of them.
@@ -48,6 +50,8 @@ type dial struct {
 	checked time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
+	// waiting is set until UDP has had its head start.
+	waiting *event.Dial
 }
 
 func (d *dial) connected() bool { return d.hop.Stream != 0 }
@@ -100,10 +104,40 @@ func (r *Dialer) begin(p *peers.Peer, to directory.Target, within time.Duration)
 	if len(r.dials) >= maxDialled || r.ev.Site.OnLink(to.Addr) {
 		return nil
 	}
-	d := &dial{key: p.Key, hop: event.Hop{Addr: to.Addr}, asked: r.ev.Now}
+	d := &dial{key: p.Key, hop: event.Hop{Addr: to.Addr}, asked: r.ev.Now, waiting: &event.Dial{Key: p.Key, Target: to, Within: within}}
 	r.dials = append(r.dials, d)
-	r.ev.Out.Dials = append(r.ev.Out.Dials, event.Dial{Key: p.Key, Target: to, Within: within})
+	r.startIfDue(d)
 	return d
+}
+
+// headStart is how long a dial waits for a datagram to call it off. Thousands find a hub late at once, and their connections would
+// crowd out those who have no other way. A gateway never waits, so a site whose UDP has just been blocked does not either.
+func (r *Dialer) headStart() time.Duration {
+	ev := r.ev
+	mayLackUDP := ev.Links.Border && !ev.Within(timing.Idle, r.farUDPAt)
+	if mayLackUDP || ev.View.IsVoucher(ev.Key) || ev.View.Roster.Len() <= timing.LargeMesh {
+		return 0
+	}
+	return timing.HeadStart
+}
+
+func (r *Dialer) startIfDue(d *dial) {
+	if d.waiting != nil && r.ev.Due(d.asked+r.headStart()) {
+		r.ev.Out.Dials, d.waiting = append(r.ev.Out.Dials, *d.waiting), nil
+	}
+}
+
+// Tend starts the dials that have waited long enough.
+func (r *Dialer) Tend() {
+	for _, d := range r.dials {
+		r.startIfDue(d)
+	}
+}
+
+// Moved ends every connection, and forgets that UDP has worked.
+func (r *Dialer) Moved() {
+	r.farUDPAt = 0
+	r.hangUpAll(func(*dial) bool { return true })
 }
 
 // Await notes that an answer is due on a peer's connection, if it has one.
@@ -136,6 +170,9 @@ func (r *Dialer) Heard(hop event.Hop) {
 
 // HeardByUDP follows a datagram from a peer, which has won any race. After a probe, the answer that a dial is for may still be lost.
 func (r *Dialer) HeardByUDP(p *peers.Peer, isProbe bool) {
+	if r.ways.OffSite(p.Key) {
+		r.farUDPAt = r.ev.Now
+	}
 	r.hangUpAll(func(d *dial) bool {
 		if d.key != p.Key {
 			return false

@@ -54,6 +54,8 @@ type Snapshot struct {
 	Way     packet.Way
 	// Hops lists where the peer has proved to be.
 	Hops []Hop
+	// NeedsTCP is set if none of its datagrams has lately come straight here.
+	NeedsTCP bool
 	// Turn is the least time between two questions to the peer about a tunnel, if it is crowded.
 	Turn time.Duration
 	// Gone is set once the peer is forgotten.
