@@ -78,8 +78,8 @@ func (l *Ledger) Lock() *Certificate { return l.lock }
 // overtaken reports whether the head makes a lock irrelevant.
 func (l *Ledger) overtaken(lock Ballot) bool {
 	seal := l.state.Seal
-	return lock.Set != l.head.authority.Hash || lock.Target.Position <= l.head.Header.Position ||
-		seal != nil && seal.Ballot.Set == lock.Set && lock.Round.Compare(seal.Ballot.Round) <= 0
+	sealedSince := seal != nil && seal.Ballot.Set == lock.Set && lock.Round.Compare(seal.Ballot.Round) <= 0
+	return lock.Set != l.head.authority.Hash || lock.Target.Position <= l.head.Header.Position || sealedSince
 }
 
 func (l *Ledger) addLock(c Certificate) error {

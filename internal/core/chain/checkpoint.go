@@ -268,10 +268,12 @@ func (l *Ledger) checkHead(c *Checkpoint, steps []Step) (*Node, *Certificate, er
 		}
 	}
 	votes, seal := c.Head.Votes, c.Head.Seal
+	needsOwnStep := h.IsAuthority() || h.Reseat
+	follows := before != nil && h.Authority == authority && sealedIn(steps, authority)
 	switch {
 	case own != nil && own.sealed():
 		after, votes, seal = new(own.Mandate), own.Votes, own.Seal
-	case before == nil || h.IsAuthority() || h.Reseat || h.Authority != authority || !sealedIn(steps, authority) || l.passesPin(h):
+	case needsOwnStep || !follows || l.passesPin(h):
 		return nil, nil, l.refuseStep(0, fmt.Errorf("%w: the checkpoint at position %d lacks an authority entry", ErrMissing, ref.Position))
 	default:
 		after = before
@@ -371,7 +373,9 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail) {
 // accepted. A jump keeps them, since their other holders may all be jumping too.
 func (l *Ledger) savedIn(t *Trail) []*Node {
 	for _, n := range slices.Backward(l.nodes) {
-		if at := n.Header.Position; n.Saved && n.live() && t.From <= at && at < t.end() && t.at(at) == n.Hash {
+		at := n.Header.Position
+		onTrail := t.From <= at && at < t.end() && t.at(at) == n.Hash
+		if n.Saved && n.live() && onTrail {
 			return l.path(n)
 		}
 	}

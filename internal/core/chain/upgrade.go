@@ -19,7 +19,9 @@ func (h *Header) checkFormat() error {
 
 // noteFormat notes an entry that this build cannot read, if its verified votes would save it.
 func (l *Ledger) noteFormat(h *Header, votes []Vote) {
-	if parent := l.Node(h.Parent); parent != nil && parent.live() && parent.Saved && h.checkFormat() != nil && quorate(h, parent.mandate, votes) {
+	parent := l.Node(h.Parent)
+	followsSaved := parent != nil && parent.live() && parent.Saved
+	if followsSaved && h.checkFormat() != nil && quorate(h, parent.mandate, votes) {
 		l.unreadable = h.Position
 	}
 }

@@ -118,8 +118,10 @@ func (k *Keeper) stepRecord() time.Duration {
 	now, was := k.now, &k.saved
 	left, ran := max(k.holder.end-now.Boot, 0), now.Boot-was.Boot
 	every := max(2*k.facts.period(), time.Second)
-	stale := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0) ||
-		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
+	outdated := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0)
+	clockStepped := (was.wallElapsed(now) - ran).Abs() > wallSlack
+	due := was.Left > 0 && (left == 0 || ran >= every || clockStepped)
+	stale := outdated || due
 	marks := k.marks()
 	if stale || k.calendar.unsaved || k.courier.unsaved || len(marks) > k.timekeeper.saved { // a reading may come after its grant
 		k.timekeeper.saved, k.calendar.unsaved = len(marks), false

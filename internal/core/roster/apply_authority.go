@@ -97,7 +97,8 @@ func (d *draft) changeAdmins(c *Change, parent *Authority) error {
 	}
 	a.K, retired.K = a.safeK(parent), retired.safeK(parent)
 	// A replacement in one step would raise the quorum (A5). Retiring first and seating later does not.
-	replaces := d.Format() >= 2 && len(c.DropAdmins) > 0 && len(c.AddAdmins) > 0 && c.Quorum == nil && !c.Seat
+	swaps := len(c.DropAdmins) > 0 && len(c.AddAdmins) > 0
+	replaces := d.Format() >= 2 && swaps && c.Quorum == nil && !c.Seat
 	if replaces && a.K > parent.K && retired.K <= min(parent.K, len(retired.Admins)) {
 		retired.Incoming = slices.Concat(a.Incoming, c.AddAdmins)
 		a = retired

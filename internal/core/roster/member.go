@@ -107,7 +107,8 @@ func checkNames(what string, names []string, limit int) error {
 }
 
 func checkPrefix(p netip.Prefix) error {
-	if !p.IsValid() || !p.Addr().Is4() || p != p.Masked() || p.Bits() < 8 || !p.Addr().IsGlobalUnicast() {
+	unicast := p.Addr().Is4() && p.Addr().IsGlobalUnicast()
+	if !p.IsValid() || !unicast || p != p.Masked() || p.Bits() < 8 {
 		return fmt.Errorf("%w: %s is not an IPv4 unicast subnet of /8 or smaller, such as 192.168.10.0/24", ErrInvalid, p)
 	}
 	return nil

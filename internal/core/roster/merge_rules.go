@@ -29,11 +29,12 @@ func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
 	if m.mergesExactly() && e.Open && len(e.Revoke) > 0 { // clearing takes nothing from the network's own members
 		precedent.Revoke, precedent.Keep = slices.DeleteFunc(slices.Clone(e.Revoke), n.admitsOwn), freely
 	}
-	if m.mergesExactly() && m.forgotten && open && !precedent.EditsRules() { // with all its rules lost, it would only close the network
+	openWithNoHistory := m.mergesExactly() && m.forgotten && open
+	if openWithNoHistory && !precedent.EditsRules() { // with all its rules lost, it would only close the network
 		m.allow(e.Name, nil, e.Allow)
 		return precedent
 	}
-	if m.mergesExactly() && m.forgotten && open && !e.Open && !e.Only { // a clearing that this would overrule has taken the other rules
+	if openWithNoHistory && !e.Open && !e.Only { // a clearing that this would overrule has taken the other rules
 		m.noteRules(e.Name, NetworkEdit{Revoke: e.Revoke}, errForgotten)
 	}
 	if !e.Open {

@@ -108,8 +108,8 @@ func (v *Voucher) count(from wire.Key, phase chain.Phase, vote *Vote) {
 	}
 	head, sealed := v.cfg.Log.Head()
 	b := vote.Ballot
-	if phase == chain.Echo && !above(b.Round, v.state.locked(sealed)) ||
-		phase == chain.Commit && (b.Target.Position <= head.Position || v.seal != nil && b.Target.Position <= v.seal.Ballot.Target.Position) {
+	passed := b.Target.Position <= head.Position || v.seal != nil && b.Target.Position <= v.seal.Ballot.Target.Position
+	if phase == chain.Echo && !above(b.Round, v.state.locked(sealed)) || phase == chain.Commit && passed {
 		return
 	}
 	m := motion{phase, b}

@@ -143,7 +143,8 @@ func (d *drive) clearLine() []*chain.Node {
 	}
 	end := d.best(func(n *chain.Node) bool {
 		lacks := func(c *named) bool { return d.unasked(c) && (!c.removal || !d.endsAQueue(n)) }
-		return joined[n] && !followed[n] && (d.changesAdmins(n) || d.Full(n) || !slices.ContainsFunc(d.due(n), lacks))
+		last := joined[n] && !followed[n]
+		return last && (d.changesAdmins(n) || d.Full(n) || !slices.ContainsFunc(d.due(n), lacks))
 	})
 	if end == nil {
 		return nil

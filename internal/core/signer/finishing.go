@@ -15,7 +15,7 @@ import (
 // It leaves the matter to people once any admin has rejected a closing, and while the admins are still changing.
 // It proposes none while another change is queued. The tool adds the closing to any new change, once it is due.
 func (s *Session) Closing() (Item, bool) {
-	if !s.sparing || !s.hasApprovals() || FormerPower(s.Ledger) == "" || s.interrupted() || s.IsAdmin() != nil {
+	if !s.approvesAsAgent() || FormerPower(s.Ledger) == "" || s.interrupted() || s.IsAdmin() != nil {
 		return Item{}, false
 	}
 	sit := s.Survey()

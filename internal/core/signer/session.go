@@ -165,7 +165,8 @@ func (s *Session) Owes(item Item) bool {
 	if item.placed {
 		return s.unpressed().votes[item.id] || s.unasked(name(&c, c.ID())) && s.unpressed().drafts
 	}
-	return item.Stage != Saved && !item.queued && !signed && (item.Approved || s.rules.Allowed(&c, c.ID()))
+	open := item.Stage != Saved && !item.queued && !signed
+	return open && (item.Approved || s.rules.Allowed(&c, c.ID()))
 }
 
 // Published reports whether the other admins can see an item with this one's
@@ -186,9 +187,10 @@ func (s *Session) Published(item Item) bool {
 		return true
 	}
 	best := s.bestHolder(h.holders)
-	return (best != nil && best.Saved) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+	showsVote := func(n *chain.Node) bool {
 		return n.Voted(s.rules.Self) && (s.Line(n) != nil || n.Header.Motion() && n.Roster != nil)
-	}) || best != nil && best.Voted(s.rules.Self)
+	}
+	return best != nil && (best.Saved || best.Voted(s.rules.Self)) || slices.ContainsFunc(h.holders, showsVote)
 }
 
 // Waits reports whether the other admins can see that an item waits, whether or not this one has signed it.

@@ -14,8 +14,11 @@ import (
 // sparesVotes reports whether this key is Sparing, and approvals can decide a change in place of votes.
 // They cannot in a thaw or a reseat, nor for a sole admin.
 func (s *Session) sparesVotes() bool {
-	return s.sparing && s.hasApprovals() && !s.Frozen && s.Head.Roster.Authority().K > 1 && !s.wantsReseat()
+	return s.approvesAsAgent() && !s.Frozen && s.Head.Roster.Authority().K > 1 && !s.wantsReseat()
 }
+
+// approvesAsAgent reports whether this key is Sparing, in a format that has approvals.
+func (s *Session) approvesAsAgent() bool { return s.sparing && s.hasApprovals() }
 
 // withholds reports whether this admin keeps its vote from a change for now.
 func (s *Session) withholds(c *named) bool {

@@ -21,7 +21,8 @@ func (d *Directory) noteHub(key wire.Key) {
 
 func (d *Directory) wasHub(key wire.Key) bool {
 	e := d.get(key)
-	return (e.wasHub && e.open || d.Listed(key)) && d.view.Known(key) && !d.view.IsVoucher(key)
+	served := e.wasHub && e.open || d.Listed(key)
+	return served && d.view.Known(key) && !d.view.IsVoucher(key)
 }
 
 // FormerHubs is Surroundings.FormerHubs.

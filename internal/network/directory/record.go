@@ -154,7 +154,8 @@ func (d *Directory) take(from wire.Key, r *record, passedOn bool) error {
 	d.entry(r.Key).record = r
 	d.SetOpen(r.Key, r.Open)
 	d.Out.Learned = append(d.Out.Learned, r.Key)
-	d.Out.Changed = d.Out.Changed || voucher && old == nil && d.isNews(r) || d.isServer(r.Key) != wasServer
+	newVoucher := voucher && old == nil
+	d.Out.Changed = d.Out.Changed || newVoucher && d.isNews(r) || d.isServer(r.Key) != wasServer
 	d.unsaved = d.unsaved || voucher || r.Key == from
 	if d.passedOver(r.Key) {
 		d.notePassedOver(r.Key)

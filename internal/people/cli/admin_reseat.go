@@ -73,7 +73,9 @@ those may have sealed something that this device has not seen.`,
 // obstructs refuses to pass over a change unasked, if so many admins have signed
 // it that not every reseating quorum could deny it.
 func obstructs(item signer.Item, a *roster.Authority) error {
-	if item.Stage != signer.Waiting || item.Reseat || item.Approved || item.Rejected || a.ReseatK()-len(item.Signed) > len(a.Admins)-a.K {
+	undecided := item.Stage == signer.Waiting && !item.Approved && !item.Rejected
+	deniable := a.ReseatK()-len(item.Signed) > len(a.Admins)-a.K
+	if !undecided || item.Reseat || deniable {
 		return nil
 	}
 	advice := "approve it first, or reject it"

@@ -86,7 +86,8 @@ func serve(open func() (api.Service, error), run serviceFunc) runFunc {
 func explainHangUp(err error) error {
 	op, _ := errors.AsType[*net.OpError](err)
 	ended := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-	if op != nil && op.Net == "unix" || ended && wire.Reason(err) == "" && !errors.As(err, new(nextStep)) {
+	explained := wire.Reason(err) != "" || errors.As(err, new(nextStep))
+	if op != nil && op.Net == "unix" || ended && !explained {
 		return withNext(fmt.Errorf("the daemon stopped before it had answered (%w)", err), "run this again")
 	}
 	return err

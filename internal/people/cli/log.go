@@ -47,7 +47,8 @@ would have to skip an entry, and waits while the daemon restarts.`,
 		Args: operands(),
 	}
 	show := func(ctx context.Context, svc api.Service, _ []string) error {
-		brief := !all && !csv && !a.json && last == 0 && !cmd.Flags().Changed("from")
+		ranged := all || last != 0 || cmd.Flags().Changed("from")
+		brief := !ranged && !csv && !a.json
 		if q.Limit = int(last); brief {
 			q.Limit = shownEntries
 		}

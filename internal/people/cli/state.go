@@ -19,7 +19,8 @@ func defaultState() string {
 	if local, localErr := os.UserCacheDir(); runtime.GOOS == "windows" && localErr == nil { // %LocalAppData%
 		return preferService(stopRoaming(own, filepath.Join(local, "qmesh", "state")))
 	}
-	if err != nil || runtime.GOOS == "linux" && (os.Geteuid() == 0 || !exists(own) && exists(serviceState)) {
+	onlyServiceHasOne := func() bool { return !exists(own) && exists(serviceState) }
+	if err != nil || runtime.GOOS == "linux" && (os.Geteuid() == 0 || onlyServiceHasOne()) {
 		return serviceState
 	}
 	return own

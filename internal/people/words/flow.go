@@ -20,7 +20,8 @@ func ParseFlow(text string) (api.WhyQuery, error) {
 	}
 	host, digits, splitErr := net.SplitHostPort(target)
 	port, portErr := strconv.ParseUint(digits, 10, 16)
-	if splitErr != nil || portErr != nil || port == 0 || (proto != "tcp" && proto != "udp") {
+	hasPorts := proto == "tcp" || proto == "udp"
+	if splitErr != nil || portErr != nil || port == 0 || !hasPorts {
 		return api.WhyQuery{}, fmt.Errorf("cannot read %.80q: write it like archive:443 or archive:53/udp", text)
 	}
 	return api.WhyQuery{To: host, Proto: proto, Port: uint16(port)}, nil

@@ -240,7 +240,11 @@ func (l *Lab) replay(ctx context.Context, step scenario.Step, missed bool) {
 	l.replaying, l.quiet = true, !missed
 	l.step(ctx, step)
 	l.replaying, l.quiet = false, false
-	if here := len(l.local(step.On)) > 0; missed && (here && !step.Signs() || l.options.Index == 0 && step.Signs()) {
+	ours := len(l.local(step.On)) > 0
+	if step.Signs() {
+		ours = l.options.Index == 0
+	}
+	if missed && ours {
 		l.notRun(step, fmt.Errorf("machine %d was down at %v", l.options.Index, step.At))
 	}
 }

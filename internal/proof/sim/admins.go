@@ -56,7 +56,11 @@ func (a *admin) present() bool { return !a.gone && !a.cheat }
 // serves reports whether a device knows the admin as one, or as one whom a saved entry or a motion brings in.
 func (a *admin) serves(at *node) bool {
 	return at.view.Roster.Authority().IsAdmin(a.key()) || slices.ContainsFunc(at.ledger().Nodes(), func(n *chain.Node) bool {
-		return n.Roster != nil && ((n.Saved || n.Header.Motion()) && n.Roster.Authority().IsAdmin(a.key()) || n.Header.Motion() && n.Judges().IsAdmin(a.key()))
+		if n.Roster == nil {
+			return false
+		}
+		seated := (n.Saved || n.Header.Motion()) && n.Roster.Authority().IsAdmin(a.key())
+		return seated || n.Header.Motion() && n.Judges().IsAdmin(a.key())
 	})
 }
 
@@ -254,8 +258,8 @@ func (w *world) reject() {
 
 // victim returns a device that the organisation can do without, or nil.
 func (w *world) victim() *node {
-	quiet := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0 && w.tolerated() > 0 &&
-		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayVouch && n.stolen })
+	soundVouchers := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0
+	quiet := soundVouchers && w.tolerated() > 0 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayVouch && n.stolen })
 	return one(w, w.nodes, func(n *node) bool {
 		return n.stolen || (!n.mayVouch || quiet) && n.index != w.Vouchers // one device is never stolen
 	})
@@ -326,7 +330,8 @@ func (w *world) adminChange(a *roster.Authority) (c roster.Change) {
 		c.AddAdmins = []roster.Admin{{Key: next.key(), Name: next.name}}
 	}
 	// Admins leave only as others come, wherever a bad one might otherwise become a quorum.
-	if c.AddAdmins == nil && w.Cheats == 0 && !w.Backups || c.AddAdmins != nil && w.chance(0.5) {
+	allSound := w.Cheats == 0 && !w.Backups
+	if c.AddAdmins == nil && allSound || c.AddAdmins != nil && w.chance(0.5) {
 		c.DropAdmins = []wire.Key{pick(w.rng, a.Admins...).Key}
 	}
 	return c
@@ -351,7 +356,8 @@ func (a *admin) reseat(s *signer.Session) signer.Options {
 	w, r := a.w, s.Roster()
 	var keys []wire.Key
 	for _, n := range w.nodes[:w.Vouchers+devices] {
-		if !n.stolen && !n.destroyed && (n.index > 0 || !w.net.stormy || !r.Authority().IsVoucher(n.key)) {
+		passedOver := n.index == 0 && w.net.stormy && r.Authority().IsVoucher(n.key)
+		if !n.stolen && !n.destroyed && !passedOver {
 			n.mayVouch, keys = true, append(keys, n.key)
 		}
 	}

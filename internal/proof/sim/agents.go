@@ -111,7 +111,7 @@ func (w *world) everySiteIsLevel(at *node) bool {
 	return lists.Every(w.nodes, func(n *node) bool {
 		_, member := at.view.Roster.Member(n.key)
 		level := n.usable() && n.view.Head == at.view.Head && len(n.ledger().Unlogged()) == 0
-		return !member || level && !n.unproven() && !w.net.blocked[at.index][n.index] && !w.net.blocked[n.index][at.index]
+		return !member || level && !n.unproven() && w.net.open(at, n)
 	})
 }
 

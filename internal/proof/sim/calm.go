@@ -171,8 +171,8 @@ func (w *world) landChange() bool {
 		}
 		owed, _ := w.oracle.owed()
 		frozen := slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Frozen })
-		switch landed := w.lands(c.Networks[0].Name)(); {
-		case landed && !frozen && (owed == nil || round >= sittings) && (w.quiet() || round >= sittings):
+		switch landed := w.lands(c.Networks[0].Name)() && !frozen; {
+		case landed && (owed == nil && w.quiet() || round >= sittings):
 			return owed == nil || w.limit() == "" // what is still owed then counts as lost
 		case round >= 2*sittings || stuck >= sittings:
 			return false
@@ -252,7 +252,8 @@ func (a *admin) chooseReseat(s *signer.Session, stuck int) (viable bool) {
 	for _, item := range filter(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
 		after, _ := s.Saved().Apply(item.Change())
 		// One that has been confirmed is finished, or else recalled after all.
-		if (!item.Binding || stuck > 4 && !a.w.leaderless()) && (!a.w.canSeal(after) || !a.w.leaderless()) {
+		mayReject := !item.Binding || stuck > 4 && !a.w.leaderless()
+		if mayReject && (!a.w.canSeal(after) || !a.w.leaderless()) {
 			s.Reject(item)
 		} else {
 			viable = viable || a.w.canSeal(after)

@@ -171,8 +171,8 @@ func (o *oracle) checkDetected(n *node, e *entry) {
 	l := n.ledger()
 	if own := l.Node(e.Hash); own != nil && !l.Frozen() && !o.thawed() {
 		for _, rival := range append(l.Nodes(), l.Head()) {
-			if rival.Saved && own.Saved && rival != own && rival.Header.Slot == own.Header.Slot && rival.Header.Admins == own.Header.Admins &&
-				rival.Judges().SameAdmins(l.Roster().Authority()) {
+			sameSlot := rival != own && rival.Header.Slot == own.Header.Slot && rival.Header.Admins == own.Header.Admins
+			if sameSlot && rival.Saved && own.Saved && rival.Judges().SameAdmins(l.Roster().Authority()) {
 				o.w.fail(Freeze, "%s holds %s and %s, saved in one slot, and is not frozen", n.name, e.name, o.entries[rival.Hash].name)
 			}
 		}

@@ -173,7 +173,8 @@ func (w *world) spareFaults() int {
 // oldDisk takes a backup, or brings a node back from one, or from nothing but its key.
 func (w *world) oldDisk() {
 	n := one(w, w.nodes, func(n *node) bool {
-		return n.up() && (!n.mayVouch || n.forgot || !n.honest() || w.spareFaults() > 0)
+		countedOn := n.mayVouch && !n.forgot && n.honest()
+		return n.up() && (!countedOn || w.spareFaults() > 0)
 	})
 	switch {
 	case n == nil:

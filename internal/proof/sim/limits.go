@@ -100,7 +100,8 @@ func (w *world) ordinaryQuorum() bool {
 	a := known.roster.Authority()
 	free := w.present(a)
 	for _, e := range w.oracle.live() {
-		if e.Header.Motion() && !e.Header.Recall && !e.calm && w.mayGather(e, known, e.Judges().ReseatLiars()) && w.mayBeConfirmed(e) {
+		stormsMotion := e.Header.Motion() && !e.Header.Recall && !e.calm
+		if stormsMotion && w.mayGather(e, known, e.Judges().ReseatLiars()) && w.mayBeConfirmed(e) {
 			free = filter(free, func(admin *admin) bool { return !e.voted(admin) })
 		}
 	}
@@ -160,8 +161,11 @@ func (w *world) mayAdopt(e *entry, signers []*admin) bool {
 func (w *world) passedBy(base *entry) []*entry {
 	o, known := &w.oracle, w.oracle.known()
 	return filter(o.order, func(e *entry) bool {
-		return !e.extends(known) && !o.accepted(e) && !o.void(e) && !e.Header.Reseat && w.holds(e) &&
-			(w.held(e).Saved || e.Header.Slot.Compare(known.Header.Slot) > 0 && w.mayGather(e, base, 0))
+		rival := !e.extends(known) && !o.accepted(e) && !o.void(e) && !e.Header.Reseat
+		if !rival || !w.holds(e) {
+			return false
+		}
+		return w.held(e).Saved || e.Header.Slot.Compare(known.Header.Slot) > 0 && w.mayGather(e, base, 0)
 	})
 }
 

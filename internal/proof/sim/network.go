@@ -61,7 +61,12 @@ func (net *network) split(side []*node, oneWay bool) {
 }
 
 func (net *network) reaches(a, b *node) bool {
-	return a != b && a.up() && b.up() && !net.blocked[a.index][b.index] && !net.blocked[b.index][a.index]
+	return a != b && a.up() && b.up() && net.open(a, b)
+}
+
+// open reports whether neither way between two nodes is blocked.
+func (net *network) open(a, b *node) bool {
+	return !net.blocked[a.index][b.index] && !net.blocked[b.index][a.index]
 }
 
 func (net *network) link(a, b *node) **link {
@@ -179,7 +184,8 @@ func (net *network) flood(from *node, u replica.Urgent) {
 	from.recent = append(from.recent[max(0, len(from.recent)-recentOrders+1):], u.Body)
 	for _, to := range net.w.nodes {
 		linked := *net.link(from, to) != nil && from.view.Known(to.key)
-		if to != from && to.key != u.From && (linked || from.view.IsVoucher(from.key) && from.view.IsVoucher(to.key)) {
+		bothVouch := from.view.IsVoucher(from.key) && from.view.IsVoucher(to.key)
+		if to != from && to.key != u.From && (linked || bothVouch) {
 			net.send(from, to, u.Body, true)
 		}
 	}
@@ -209,8 +215,9 @@ func (net *network) transmit(from, to *node, body []byte, direct bool) {
 			to.receive(from, body)
 		}
 	}
+	unheard := net.blocked[from.index][to.index] || w.now < net.deaf[to.index]
 	switch {
-	case direct && (net.blocked[from.index][to.index] || w.now < net.deaf[to.index] || net.stormy && w.chance(w.Loss)):
+	case direct && (unheard || net.stormy && w.chance(w.Loss)):
 	case direct:
 		if to.later(delay, deliver); net.stormy && w.chance(w.Stragglers/8) {
 			to.later(delay+w.span(time.Minute), deliver) // a replay

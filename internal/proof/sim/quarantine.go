@@ -207,7 +207,8 @@ func (w *world) checkQuarantine() {
 	agreed := func() bool {
 		syncing := filter(w.nodes, func(n *node) bool {
 			_, member := w.oracle.head().roster.Member(n.key)
-			return member && n.honest() && !n.destroyed && n.view.Known(n.key) && !w.oracle.whole[n.key]
+			sound := member && n.honest() && !n.destroyed
+			return sound && n.view.Known(n.key) && !w.oracle.whole[n.key]
 		})
 		if !slices.ContainsFunc(syncing, func(n *node) bool { return len(n.view.Suspended) > 0 }) || w.plans.disaster {
 			return true

@@ -224,7 +224,8 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 		return
 	}
 	meant := filter(willing, m.Authority.IsAdmin)
-	if len(meant) < needs && slices.Contains(l.Unlogged(), key) && !logged && !entangled && !o.w.plans.disaster {
+	excused := logged || entangled || o.w.plans.disaster
+	if len(meant) < needs && slices.Contains(l.Unlogged(), key) && !excused {
 		o.w.fail(StillMeant, "%s bars %s, and knows that only %v mean it", who, o.w.names[key], o.w.nameAll(meant))
 	}
 }

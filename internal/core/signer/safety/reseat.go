@@ -59,7 +59,10 @@ func (s *Signer) confirmsSafely(c *candidate) error {
 func (s *Signer) followsReseat(c *candidate) error {
 	for _, b := range s.Record.Votes {
 		h, n := &b.Entry.Header, s.Ledger.Node(b.Vote.Entry)
-		if !c.Header.Reseat && h.Motion() && !h.Recall && (n == nil && s.Passes(c.parent, b) || n != nil && s.Stands(n, c.parent)) {
+		if c.Header.Reseat || !h.Motion() || h.Recall {
+			continue
+		}
+		if n == nil && s.Passes(c.parent, b) || n != nil && s.Stands(n, c.parent) {
 			return fmt.Errorf("%w: this key signed a reseat, and signs only what follows it", ErrReseat)
 		}
 	}

@@ -89,7 +89,8 @@ func survey(gateway *roster.Member, assigned []Assigned, isHome func(link int, h
 		}
 		shared := slices.Contains(gateway.Shared, a.Addr())
 		found.holds = found.holds || shared
-		found.public = found.public || !gateway.Routing(a.Addr()) && a.Addr().Is4() && a.Addr().IsGlobalUnicast() && !a.Addr().IsPrivate()
+		public := a.Addr().Is4() && a.Addr().IsGlobalUnicast() && !a.Addr().IsPrivate()
+		found.public = found.public || public && !gateway.Routing(a.Addr())
 		if a.IsSingleIP() {
 			continue
 		}

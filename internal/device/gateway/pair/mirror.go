@@ -35,7 +35,8 @@ type mirror struct {
 func (m *mirror) restart() { m.follower = nonce{} }
 
 func (m *mirror) next(cfg Config, query envelope.LeadQuery, now time.Duration) envelope.Handover {
-	if m.sent == nil || m.follower != query.Nonce || m.position != query.Position || now-m.began >= refreshNotesEvery || m.notes.Overrun() {
+	continues := m.sent != nil && m.follower == query.Nonce && m.position == query.Position
+	if !continues || now-m.began >= refreshNotesEvery || m.notes.Overrun() {
 		m.follower, m.position, m.began, m.sent = query.Nonce, query.Position, now, map[netip.Addr]envelope.Phone{}
 		m.notes = policy.Backlog{}
 		m.notes.Add(cfg.Gate.PartnerNotes(true, now))

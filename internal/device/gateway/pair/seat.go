@@ -300,7 +300,9 @@ func (s *Seat) fit(v *view.View, now clock.Time) bool {
 	case s.deaf:
 		return false
 	case !v.Leased(now):
-		return now.Boot < s.trialEnds || s.said.fresh(now.Boot) && !partner.Fit && (s.soleVoucher(v) || s.hiddenAside()) && v.Settled(now)
+		partnerUnfit := s.said.fresh(now.Boot) && !partner.Fit
+		betterPlaced := partnerUnfit && (s.soleVoucher(v) || s.hiddenAside())
+		return now.Boot < s.trialEnds || betterPlaced && v.Settled(now)
 	case partner.Fit && s.told.Ready:
 		return s.whole() && !s.partnerNeedsLead && (!s.outdone() || s.hiddenAside())
 	}

@@ -88,7 +88,8 @@ func (w *world) propose(p *proposal) {
 	var changes []*change
 	verb := p.word(0)
 	for _, d := range w.named(p.Devices) {
-		if verb == "remove" || verb == "add" && d.Joining || verb == "reseat" && d.Joining && w.change(d, false) == nil {
+		admits := d.Joining && (verb == "add" || verb == "reseat" && w.change(d, false) == nil)
+		if verb == "remove" || admits {
 			changes = append(changes, w.changeOf(d, verb == "remove", p.Began))
 		}
 	}

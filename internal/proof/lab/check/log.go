@@ -108,8 +108,13 @@ func (w *world) compareMembers(d *device, seen map[string]*device, v *Verdict) {
 // survivors returns the honest members that ran at the end.
 func (w *world) survivors() []*device {
 	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool {
-		return d.final == nil || d.final.Removed || min(d.stolen, d.leaving) != forever || d.deaf.hold(w.run.to) ||
-			d.diskFull.hold(w.run.to) || d.Joining && d.final.Position == 0
+		if d.final == nil {
+			return true
+		}
+		gone := d.final.Removed || min(d.stolen, d.leaving) != forever
+		impaired := d.deaf.hold(w.run.to) || d.diskFull.hold(w.run.to)
+		neverJoined := d.Joining && d.final.Position == 0
+		return gone || impaired || neverJoined
 	})
 }
 

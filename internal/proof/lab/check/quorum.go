@@ -58,7 +58,9 @@ func (w *world) quorumAt(c *change) record.Time {
 		}
 		for admin, since := range w.loose {
 			at := max(since, c.proposed)
-			if earlier, signed := times[admin]; slices.Contains(r.admins, admin) && at < r.live.to && (!signed || at < earlier) && w.mayHaveSigned(admin, c) {
+			earlier, signed := times[admin]
+			inOffice := slices.Contains(r.admins, admin) && at < r.live.to
+			if inOffice && (!signed || at < earlier) && w.mayHaveSigned(admin, c) {
 				times[admin] = at
 			}
 		}

@@ -104,7 +104,8 @@ func (w *world) meanwhile(d, thief *device, p period) []string {
 	var facts []string
 	seen := map[record.Kind]bool{record.Ran: true, record.Faulted: true, record.Sampled: true, record.Transferred: true}
 	for _, e := range d.events {
-		if p.from <= e.At && e.At <= p.to && !seen[e.Kind] && (e.Peer == "" || e.Peer == thief.Name) {
+		during := p.from <= e.At && e.At <= p.to
+		if during && !seen[e.Kind] && (e.Peer == "" || e.Peer == thief.Name) {
 			seen[e.Kind], facts = true, append(facts, fmt.Sprintf("%s at %s", e.Kind, millis(e.At.Sub(p.from))))
 		}
 	}

@@ -185,7 +185,8 @@ func (p *Plan) addResolved(s Step) error {
 const recovery = 2 * time.Second
 
 func (p *Plan) draw(r Random) error {
-	if r.Every <= 0 || r.From < 0 || r.Until <= r.From || len(r.Faults) == 0 || (r.Until-r.From)/r.Every > MaxSteps {
+	timed := r.Every > 0 && r.From >= 0 && r.Until > r.From
+	if !timed || len(r.Faults) == 0 || (r.Until-r.From)/r.Every > MaxSteps {
 		return fmt.Errorf("it needs 'faults', 'every', and an 'until' after 'from', for at most %d steps", MaxSteps)
 	}
 	for _, fault := range r.Faults {

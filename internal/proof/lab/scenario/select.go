@@ -91,7 +91,8 @@ func (p *Plan) matches(term string, d *Device) bool {
 	case Desks:
 		return slices.Contains(p.desks, d.Name)
 	case Laptops:
-		return !d.Voucher && !d.Joining && !d.Off && d.Behind == 0 && !slices.Contains(p.desks, d.Name)
+		current := !d.Joining && !d.Off && d.Behind == 0
+		return current && !d.Voucher && !slices.Contains(p.desks, d.Name)
 	case Joining:
 		return d.Joining
 	case Behind:

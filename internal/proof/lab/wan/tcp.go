@@ -118,7 +118,8 @@ func (h *host) DialTCP(ctx context.Context, dial directory.Target) (net.Conn, er
 			addr = h.table.exposed(farPlace, far, addr)
 		}
 		listens := far.NAT == Public || far.forwards(farPlace)
-		ok = has && addr == to.Addr() && (near || listens && site.letsOut(to.Port()))
+		passes := near || listens && site.letsOut(to.Port())
+		ok = has && addr == to.Addr() && passes
 	}
 	if !ok || h.cut(target) {
 		return nil, errors.Join(fmt.Errorf("dialling %s: no answer", to), wait.For(ctx, time.Second))
@@ -161,7 +162,8 @@ func (h *host) delayTo(far int) time.Duration {
 
 func (h *host) cut(far int) bool {
 	own, other, apart := h.sites(far)
-	return h.table.blocked(h.index, far) || h.table.blocked(far, h.index) || apart && (own.Down || other.Down)
+	blocked := h.table.blocked(h.index, far) || h.table.blocked(far, h.index)
+	return blocked || apart && (own.Down || other.Down)
 }
 
 type stream struct {

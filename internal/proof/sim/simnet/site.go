@@ -133,7 +133,8 @@ const portLife, portSpread = 2 * time.Minute, 10 * time.Minute
 // remember makes an entry for a dial, unless it takes over an earlier one's.
 func (s *Site) remember(c *Conn) {
 	i := slices.IndexFunc(s.dials, func(o *Conn) bool {
-		return o.nic == c.nic && o.Remote == c.Remote && o.state == dead && !o.greeted() && s.net.now <= o.portUntil
+		failed := o.state == dead && !o.greeted()
+		return o.nic == c.nic && o.Remote == c.Remote && failed && s.net.now <= o.portUntil
 	})
 	if i < 0 {
 		c.portUntil = s.net.now + portLife + time.Duration(s.net.random.Int64N(int64(portSpread)))
