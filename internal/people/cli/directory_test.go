@@ -41,7 +41,7 @@ func TestAnAccountThatOneReadingMissesHasNotLeft(t *testing.T) {
 			}
 		}
 	}()
-	params := scriptParams()
+	params := scriptParams(t)
 	params.Files = []string{"testdata/directory-missed.txtar"}
 	params.Setup = func(env *testscript.Env) error {
 		env.Vars = append(env.Vars, "URL=ldaps://"+l.Addr().String(), "CA="+directory.CA, "BASE="+slapd.People)

@@ -25,7 +25,7 @@ func TestTheRecipesForAccessDoWhatTheySay(t *testing.T) {
 	}
 	script := strings.Replace(string(frame), "# RECIPES\n", recipes.String(), 1)
 	script = regexp.MustCompile(`20\d\d-`).ReplaceAllString(script, fmt.Sprint(time.Now().Year()+1, "-"))
-	params := scriptParams()
+	params := scriptParams(t)
 	params.Files = []string{filepath.Join(t.TempDir(), "recipes.txtar")}
 	needed(t, os.WriteFile(params.Files[0], []byte(script), 0o600))
 	testscript.Run(t, params)

@@ -39,7 +39,7 @@ func besideRelease(t *testing.T, release builds.Release, name string, scripts ..
 	if err := os.Rename(release.Build(t, "qmesh"), filepath.Join(dir, name)); err != nil {
 		t.Fatal(err)
 	}
-	params := scriptParams()
+	params := scriptParams(t)
 	params.Files = scripts
 	params.Cmds["tunnelkey"] = writeTunnelKey
 	params.Setup = setUpWith(dir)

@@ -27,12 +27,18 @@ func TestMain(m *testing.M) {
 // TestScripts runs real commands against real daemons on loopback.
 func TestScripts(t *testing.T) {
 	t.Parallel()
-	params := scriptParams()
+	params := scriptParams(t)
 	params.Dir = "testdata/script"
 	testscript.Run(t, params)
 }
 
-func scriptParams() testscript.Params {
+func scriptParams(t *testing.T) testscript.Params {
+	// Left to itself, testscript keeps this folder if -run passes over a script. A test's own is too long for a socket's name.
+	root, err := os.MkdirTemp("", "scripts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(root) })
 	return testscript.Params{
 		Condition: func(name string) (bool, error) {
 			if name != "root" {
@@ -40,6 +46,7 @@ func scriptParams() testscript.Params {
 			}
 			return os.Geteuid() == 0, nil
 		},
+		WorkdirRoot:         root,
 		RequireExplicitExec: true,
 		Setup:               setUpScript,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
