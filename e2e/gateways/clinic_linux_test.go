@@ -27,7 +27,8 @@ type clinic struct {
 	*ns.Mesh
 	t       *testing.T
 	program string
-	site    *rig.NATSite
+	// site is the clinic, and hq is where records is.
+	site, hq *rig.NATSite
 	// first is the gateway in the log, and spare its standby.
 	first, spare    *box
 	laptop, records *ns.Device
@@ -53,8 +54,8 @@ func newClinic(t *testing.T) *clinic {
 	c.first = &box{Device: c.join(c.site, "first", shared, "--network", "east")}
 	c.spare = &box{Device: c.join(c.site, "spare", "192.168.1.4", "--network", "east")}
 	c.laptop = c.join(c.site, "laptop", "192.168.1.20", "--network", "east")
-	hq := rig.NewNATSite(t, c.Mesh, "")
-	c.records = c.join(hq, "records", "192.168.1.9", "--network", "hq")
+	c.hq = rig.NewNATSite(t, c.Mesh, "")
+	c.records = c.join(c.hq, "records", "192.168.1.9", "--network", "hq")
 	c.Change("route", "add", "first", subnet)
 	c.Change("rules", "add", "east", "any -> any any", "any -> "+subnet+" any", "network:hq -> any icmp",
 		"network:hq -> device:first,"+scannerAt+" tcp/104", "network:hq -> "+scannerAt+" icmp")
@@ -70,8 +71,8 @@ func newClinic(t *testing.T) *clinic {
 	c.strays = map[string]func() int{
 		"left the clinic in the clear":                     rig.Witness(t, c.site.Router, "ip daddr 10.52.0.0/14"),
 		"left the clinic from a mesh address":              rig.Witness(t, c.site.Router, "ip saddr 10.52.0.0/14"),
-		"left the other site in the clear":                 rig.Counter(hq.Router, "prerouting", "ip daddr 10.52.0.0/14"),
-		"reached another machine at the scanner's address": rig.Counter(machine(t, hq, "twin", scannerAt), "input", "ip daddr "+scannerAt),
+		"left the other site in the clear":                 rig.Counter(c.hq.Router, "prerouting", "ip daddr 10.52.0.0/14"),
+		"reached another machine at the scanner's address": rig.Counter(machine(t, c.hq, "twin", scannerAt), "input", "ip daddr "+scannerAt),
 		"reached a port that no rule opens":                rig.Counter(c.scanner, "input", "th dport 23 meta l4proto { tcp, udp }"),
 	}
 

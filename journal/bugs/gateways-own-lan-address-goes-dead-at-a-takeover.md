@@ -6,4 +6,4 @@ This is still open, and no fix was tried.
 - **How it shows.** After a drill, connections from the mesh to the idle machine's own LAN address hang, and no new one opens.
 - **Cause,** by reading. The leader passes those packets to the LAN. The idle machine serves that subnet too, so it has no proof of the link, and drops what comes there from a mesh address.
 - **Next.** While it stands aside, its guards could believe that link, and answer by the shared address. They would then change at every takeover.
-- **Test.** The script of this name in `e2e/known/testdata/gateway`.
+- **Test.** `TestKnownIssueABoxThatStandsAsideIsOutOfReachAtItsLANAddress` in `e2e/gateways`.

@@ -5,4 +5,4 @@
 - **Cause.** The owner's commands make a light device fetch what waits. The guests' socket did not.
 - **Fix.** A guest's import fetches it first.
 - **Cost.** None.
-- **Test.** `TestAGuestsTextIsCountedWithTheSignaturesThatWait` in `internal/device/daemon`.
+- **Test.** `TestAnOrdinaryUsersTextIsCountedWithTheSignaturesThatWait` in `internal/device/daemon`.

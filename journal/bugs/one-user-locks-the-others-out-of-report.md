@@ -5,4 +5,4 @@
 - **Cause.** The guests' socket has 16 places, and had a deadline only for reading.
 - **Fix.** Each write has the same 2 s.
 - **Cost.** None.
-- **Test.** `TestGuestsWhoDoNotReadLoseTheirPlaces` in `internal/device/api`.
+- **Test.** `TestUsersWhoDoNotReadLoseTheirPlaces` in `internal/device/api`.

@@ -6,4 +6,4 @@
 - **Fix,** of the first. The gate follows the log's record from standby to standby, in any format.
 - **Still open.** Until those entries come, it looks just as if both machines were stolen, and the device aborts its sockets. In a trial that waited for the log instead, the script held. That was not kept, because a pair is likely to be stolen together, and a dark site may then wait days for the entry.
 - **Rejected.** Filing connections under the subnet's id would also carry them over to a lone replacement, which has no note of them, so that neither end would be told.
-- **Test.** `TestAConnectionOutlastsTwoPromotionsThatTheGateSeesAtOnce` in `internal/core/policy`, and `e2e/known/testdata/gateway/replacing-both-of-a-pair-resets-a-dark-sites-connections.py`.
+- **Test.** `TestAConnectionOutlastsTwoPromotionsThatTheGateSeesAtOnce` in `internal/core/policy`, and `TestKnownIssueReplacingBothBoxesResetsADarkSitesConnection` in `e2e/gateways`.
