@@ -123,7 +123,7 @@ func TestALiarSpoilsOnlyItsOwnSignature(t *testing.T) {
 	}
 }
 
-func TestStandingFindsTheMostThatFit(t *testing.T) {
+func TestConcurringFindsTheMostThatFit(t *testing.T) {
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		sigs := make([]chain.Signature, 10)

@@ -13,6 +13,9 @@ import (
 const promise = 2 * time.Minute
 
 func TestADarkSiteRaisesOneAlertWithinTwoMinutes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for _, sites := range []int{2, 3, 7, 140} {
 		for _, victim := range []int{0, sites - 1} { // the first is a collector
 			t.Run(fmt.Sprint(victim, " of ", sites), func(t *testing.T) {
@@ -157,6 +160,9 @@ func TestReplaysDoNotHideADarkSite(t *testing.T) {
 }
 
 func TestAVoucherThatIsCutOffSaysSoOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for name, side := range map[string][]int{"alone": {20}, "a collector": {1}, "a region": {17, 18, 19, 20}, "with every collector": {0, 1, 2, 3, 4, 20}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -191,6 +197,9 @@ func TestAVoucherThatIsCutOffSaysSoOnce(t *testing.T) {
 }
 
 func TestLossAndRestartsRaiseNoAlert(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	w := settled(t, 30)
 	w.drops = func(_, _ *device, _ []byte) bool { return w.rand.IntN(5) == 0 }
@@ -250,6 +259,9 @@ func idle(t testing.TB, sites int) (plain, collector device) {
 }
 
 func TestASitesTrafficDoesNotGrowWithTheFleet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	small, _ := idle(t, 14)
 	large, _ := idle(t, 140)

@@ -64,6 +64,9 @@ func TestAFileRenewsAWholeSite(t *testing.T) {
 }
 
 func TestALeaseThatIsEndingAsItStartsIsAnnounced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	w := newWorld(t, 7, 3, long)
 	gateway := w.gateway(1)

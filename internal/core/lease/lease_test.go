@@ -252,6 +252,9 @@ func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
 }
 
 func TestAGatewayThatIsMovedToARunningMachineEndsNoStoredLease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	w := newWorld(t, 7, 3, long)
 	d, g := w.laptop(1), w.gateway(1)
@@ -348,6 +351,9 @@ func TestADeviceLeavesTheUplinkToItsGateway(t *testing.T) {
 }
 
 func TestADeviceGetsRoundItsGateway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for name, c := range map[string]struct {
 		fault  func(*device)
@@ -386,6 +392,9 @@ func TestASoleVoucherWaitsForItsDevicesBeforeItOpens(t *testing.T) {
 }
 
 func TestFiveYearsPassWithNoLapse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	w := newWorld(t, 1, 1, long)
 	w.loss = 0.02

@@ -42,6 +42,9 @@ func falseWait(t testing.TB, seed byte) (one, all time.Duration) {
 }
 
 func TestAFalseWaitCostsSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for seed := range byte(3) {
 		if one, all := falseWait(t, seed); max(one, all) > 5*time.Second {
@@ -134,6 +137,9 @@ func siteCost(t testing.TB, size int, gateway bool) (start, idle int) {
 
 // A start costs a flight for each relayGap in which some device comes up, so a handful may cost less.
 func TestALargeSiteCostsItsUplinkLittleMoreThanASmallOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for _, gateway := range []bool{true, false} {
 		smallStart, smallIdle := siteCost(t, 20, gateway)
@@ -146,6 +152,9 @@ func TestALargeSiteCostsItsUplinkLittleMoreThanASmallOne(t *testing.T) {
 }
 
 func TestLyingAndDeadHubsCostSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for name, fault := range map[string]func(*device){
 		"dead":     func(d *device) { d.keeper = nil },
@@ -189,6 +198,9 @@ func meshCost(t testing.TB, sites, hubs int) (start, idle int) {
 }
 
 func TestMessagesGrowWithTheVouchersAndNotTheirSquare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for _, hubs := range []int{6, 0} {
 		fewStart, fewIdle := meshCost(t, 35, hubs)

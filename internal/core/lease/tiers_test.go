@@ -113,6 +113,9 @@ func TestAFileRenewsEveryTier(t *testing.T) {
 
 // A site starts bit by bit, while the vouchers still lack a quorum. Its first flights then carry only the first few devices.
 func TestTheLastToStartAreLeasedSoonAfterTheFirst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	w, laptops := campus(t, 200, short)
 	move(1, w.gateway(2), w.gateway(3), w.gateway(4), w.gateway(5))
 	w.Run(2 * short)

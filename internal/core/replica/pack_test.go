@@ -123,6 +123,9 @@ func TestADeviceThatCannotReadAPackedListIsSentItWhole(t *testing.T) {
 
 // Devices come and go while members are added and removed, so the two ends of a link often know different members. Some new keys begin as a leaver's does.
 func TestLargeRemovalsReachDevicesThatKnowOtherMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	unread := 0
 	for seed := range uint64(12) {
 		random, m := rand.New(rand.NewPCG(seed, 0)), newMesh(t, 3, 601)

@@ -96,6 +96,9 @@ func sameOutcome(a, b *roster.Roster) bool {
 }
 
 func TestNeitherOrderNorABulkEditAltersWhatTwoChangesDo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	eachPair(t, roster.LatestFormat, func(seed uint64, r *roster.Roster, a, b roster.Change) {
 		bulk, both := bulkEdit(r), inTurn(r, a, b)
 		undone, _ := judge(r, both, []roster.Change{a, b})

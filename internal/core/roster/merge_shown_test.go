@@ -96,6 +96,9 @@ func unshown(r *roster.Roster, pair [2]roster.Change) error {
 }
 
 func TestTwoChangesGiveNoAccessThatNoPreviewShowed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	start := pairedCoop(t, roster.LatestFormat)
 	pool := parseRules(t, start, append([]string{"network:*,tag:x -> any tcp/22"}, someRules...)...)

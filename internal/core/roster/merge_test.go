@@ -334,6 +334,9 @@ func asWritten(r *roster.Roster, c roster.Change) roster.Change {
 
 // TestOtherWaysToMerge shows that the checks above can fail, and with -v how often.
 func TestOtherWaysToMerge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	ways := map[string]func(r *roster.Roster, a, b roster.Change) *roster.Roster{
 		"revisions": func(r *roster.Roster, a, b roster.Change) *roster.Roster { return inTurn(r, a, b) },
 		"the later wins": func(r *roster.Roster, a, b roster.Change) *roster.Roster {

@@ -26,6 +26,9 @@ const mostCommands = 3
 // Honest admins propose, cross, approve, reject, withdraw and stay away. Then their devices meet, and a quorum
 // or more of them take turns at what the tool prints, until every change that a quorum approved has landed.
 func TestAnApprovedChangeLands(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	var from, to uint64
 	if _, err := fmt.Sscanf(*landings, "%d:%d", &from, &to); err != nil {
 		t.Fatalf("-landings wants FROM:TO: %v", err)

@@ -270,6 +270,9 @@ func (n rotaScore) check(t *testing.T) {
 }
 
 func TestWithNineAgentsAChangeLandsAtItsFifthApproval(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	var score rotaScore
 	rotaPlan{days: 30, daily: 6, present: 6, agents: 9}.play(t, 0, &score)
 	score.check(t)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTallyCountsLossBetweenTheMarksOnly(t *testing.T) {
+func TestCountUntilCountsLossBetweenTheMarksOnly(t *testing.T) {
 	f := new(flow)
 	send := func(arrive ...bool) {
 		for _, ok := range arrive {
