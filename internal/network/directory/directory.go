@@ -47,6 +47,8 @@ type Links struct {
 	Border bool
 	// Budgets holds, for each hub whose uplink is congested, the control bytes a second that it has room for. It may hold this device.
 	Budgets map[wire.Key]int
+	// Ration is the bytes of tunnel data a second that this hub has room to relay for each member, or 0 for any number.
+	Ration int
 }
 
 // Surroundings is what a device knows of the others before it has any link. All of it is hearsay.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/overlay"
 	"qmesh/internal/network/timing"
 	"qmesh/internal/network/transport"
 )
@@ -31,6 +32,21 @@ func (c meteredConn) ReadFrom(data []byte) (int, net.Addr, error) {
 // QUIC prints a warning unless it can call these. The port sizes its own buffers.
 func (meteredConn) SetReadBuffer(int) error  { return nil }
 func (meteredConn) SetWriteBuffer(int) error { return nil }
+
+// A relayMeter holds how many bytes of tunnel data the port had been given to relay by some time.
+type relayMeter struct {
+	bytes uint64
+	at    time.Time
+}
+
+// glance tells the node of any that have come since.
+func (r *relayMeter) glance(m *Mesh) {
+	was := *r
+	if *r = (relayMeter{m.cfg.Port.Relayed(), time.Now()}); r.bytes != was.bytes && !was.at.IsZero() {
+		rate := int(float64(r.bytes-was.bytes) / r.at.Sub(was.at).Seconds())
+		m.step(func(n *overlay.Node, now time.Duration) { n.Relaying(now, rate) })
+	}
+}
 
 func (m *Mesh) mayWrite(to wire.Key, bytes int) bool {
 	if !m.cfg.Port.MayWrite(to, bytes) {

@@ -52,6 +52,7 @@ type Port interface {
 	SetLinks(directory.Links)
 	Surroundings() overlay.Surroundings
 	Partners() []wire.Key
+	Relayed() uint64
 	Changed() <-chan struct{}
 }
 
@@ -235,12 +236,14 @@ func (m *Mesh) receive(from wire.Key, datagram []byte) {
 func (m *Mesh) watch() {
 	glance := time.NewTimer(time.Second)
 	defer glance.Stop()
+	var relayed relayMeter
 	for packets, partners := uint64(0), []wire.Key(nil); ; {
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-glance.C:
 			glance.Reset(wait.Coalesced(time.Second))
+			relayed.glance(m)
 			was := packets
 			if packets = m.cfg.Packets(); packets != was {
 				m.step((*overlay.Node).Carrying)

@@ -21,6 +21,9 @@ func (n *Node) check(p *peers.Peer) {
 	if !n.ev.Due(n.liveness.NextAsk(p)) {
 		return
 	}
+	if n.isCaller(p) && n.hubs.HasSelf() && !n.peers.MayAsk(p) {
+		return
+	}
 	way := n.liveness.Way(p)
 	if n.partners.HasOnly(p) {
 		way = Routed

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/datagram"
@@ -65,12 +66,41 @@ func TestEveryCheckSetsTheTopFlag(t *testing.T) {
 	}
 }
 
-func TestAHubThatKnowsItsUplinkIsWideSetsNoBudget(t *testing.T) {
+func TestAWideHubKeepsToAQuarterOfItsUplinkAndTellsItsCallers(t *testing.T) {
 	t.Parallel()
 	w, hub := impair(t, 200*time.Millisecond, true)
 	hub.ev.Around.Uplinks = map[wire.Key]directory.Kbits{hub.key: 100_000}
-	if w.pass(20 * time.Second); len(hub.told.Budgets) > 0 {
+	if w.pass(20 * time.Second); hub.told.Budgets[hub.key]/100_000 != 31 {
 		t.Errorf("it has the budgets %v", hub.told.Budgets)
+	}
+	if !slices.ContainsFunc(w.devices[4:], func(d *device) bool { return d.told.Budgets[hub.key] == datagram.Congestion(1).Budget() }) {
+		t.Error("no caller knows")
+	}
+}
+
+// Its timers and its answers are late, as if it were short of processor time, and none is lost.
+func TestALateHubMakesFewChecksAndKeepsItsCallers(t *testing.T) {
+	w, all := roamers(t, 1, 600)
+	hub := w.devices[0]
+	hub.lateBy, w.queues = 2*timing.Stall, map[*device]time.Duration{hub: 700 * time.Millisecond}
+	hub.sign()
+	if asks := w.count(2*time.Second, func(from, _ *device, s Send) bool { return from == hub && s.Message.Kind == Ask }); asks > len(all) {
+		t.Errorf("it made %d checks in 2 s, with %d callers", asks, len(all))
+	}
+	w.pass(2 * time.Second)
+	if told := len(lists.Filter(all, func(d *device) bool { return d.told.Budgets[hub.key] > 0 })); told < len(all)*9/10 || len(hub.told.Budgets) > 0 {
+		t.Fatalf("%d callers know that it is late, and its own budgets are %v", told, hub.told.Budgets)
+	}
+	w.queues[hub] = 8 * time.Second
+	for _, d := range all {
+		d.keepBusy()
+	}
+	if w.pass(4 * time.Second); len(lists.Filter(all, func(d *device) bool { return d.peers.Find(hub.key).Silent() })) > len(all)/10 {
+		t.Error("they have given it up")
+	}
+	hub.lateBy, w.queues = 0, nil
+	if w.pass(20 * time.Second); slices.ContainsFunc(all, func(d *device) bool { return len(d.told.Budgets) > 0 }) {
+		t.Error("its word has outlasted its lateness")
 	}
 }
 

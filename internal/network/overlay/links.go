@@ -59,6 +59,7 @@ func (n *Node) choose() {
 		n.callers.Recount()
 	}
 	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Links: n.chooser.Links()}
+	l.Ration = n.uplink.Ration()
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
 	}

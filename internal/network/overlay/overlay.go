@@ -263,6 +263,12 @@ func (n *Node) Carrying(now time.Duration) {
 	n.liveness.Hurry()
 }
 
+// Relaying takes how many bytes of tunnel data a second this device is given to relay. Call it once a second while there are any.
+func (n *Node) Relaying(now time.Duration, bytes int) {
+	n.begin(now)
+	n.uplink.Relaying(bytes)
+}
+
 // Consult takes the peers with which this device has a tunnel in use, the most lately heard first. Call it once a second.
 func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)

@@ -47,6 +47,7 @@ type Node struct {
 	ranking    *rank.Ranking
 	budgets    *load.Budgets
 	pacer      *load.Pacer
+	rations    *load.Rations
 	handshakes *load.Handshakes
 	strangers  *load.Strangers
 	who        *load.Who
@@ -97,7 +98,7 @@ func New(cfg Config, now time.Duration) *Node {
 	held, lookups := send.NewHeld(n.sender, cfg.Leased), send.NewLookups(ev, table, m, n.timeouts)
 	n.courier = send.NewCourier(n.sender, n.dialer, held, lookups)
 	n.prober = probe.New(ev, table, m, n.timeouts, n.sender, n.ranking.ShunsHere, secret)
-	n.pacer = load.NewPacer(ev, table, cfg.Uplink)
+	n.pacer, n.rations = load.NewPacer(ev, table, cfg.Uplink), load.NewRations(ev, table)
 	n.mtu = mtu.New(ev, table, n.timeouts, n.prober, send.NewHeld(n.sender, cfg.Leased), n.budgets.LatelyLimited)
 	n.address = self.NewAddress(ev, table, m, n.prober, n.courier, cfg.Advertise, len(cfg.Saved) == 0)
 	n.record = self.NewRecord(ev, m, n.address, cfg.Uplink, cfg.Source)
@@ -142,10 +143,14 @@ func (n *Node) Flush() Effects {
 		ev.Out.Changed = true
 		site.Reported(ev.Now)
 	}
+	n.rations.Enforce()
+	n.budgets.Enforce()
+	for _, p := range n.rations.Untold() { // past the budget, since this is what ends the congestion
+		n.prober.Send(p, p.Path, probe.Message{Ration: uint32(ev.Links.Ration)})
+	}
 	for _, p := range n.peers.Touched() {
 		ev.Out.Snapshots = append(ev.Out.Snapshots, n.snapshot(p))
 	}
-	n.budgets.Enforce()
 	n.pacer.Pace()
 	n.address.Sending()
 	out := ev.Out
@@ -157,6 +162,7 @@ func (n *Node) snapshot(p *peers.Peer) Snapshot {
 	s := Snapshot{
 		Key: p.Key, Limit: p.Limit, Relayed: p.Path.Relayed(), Hops: slices.Clone(p.Proven()), Gone: n.peers.Find(p.Key) != p,
 		NeedsTCP: !n.ev.Within(timing.Idle, p.HeardByUDP), Turn: max(n.crowd.Turn(p), n.crowd.FarTurn(p)), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
+		Rationed: n.rations.Limit(p),
 	}
 	if !n.search.Searching(p) {
 		s.Hop, s.Relays = p.Path.Hop, slices.Clone(p.Path.Through())

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"time"
 
 	"qmesh/internal/network/packet"
@@ -29,6 +30,9 @@ func (n *Node) receiveProbe(p *peers.Peer, body []byte, r peers.Path) error {
 	}
 	if m.Crowd > 0 {
 		n.crowd.Take(p, uint16(m.Crowd))
+	}
+	if m.Ration > 0 && familiar {
+		n.rations.Take(p, int(min(m.Ration, math.MaxInt32)))
 	}
 	if m.Move != nil && r != p.Path {
 		n.surveyor.Scout(p, m.Move.ByLoss, r)

@@ -54,8 +54,9 @@ func (n *Node) receive(arrival early, first bool) {
 	case straight:
 		n.arrive(pkt, from, owner)
 	case len(pkt.Relays) > 0:
-		n.hear(owner, nil)
-		n.sender.Forward(pkt, owner, trail)
+		if n.hear(owner, nil); n.rations.MayRelay(owner, &pkt) {
+			n.sender.Forward(pkt, owner, trail)
+		}
 	case !owner.Invited && !n.ev.View.Known(owner.Key):
 		n.ev.Drop(wire.ErrStranger)
 	default:

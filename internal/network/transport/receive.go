@@ -84,6 +84,9 @@ func (m *Mux) receive(data []byte, segment int, tos packet.TOS, from route.Hop, 
 	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
 	case pkt.IsRemoval():
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
+		if pkt.Type == packet.Tunnel && !pkt.Arrived() {
+			m.counts.toRelay.Add(uint64(len(data)))
+		}
 		m.receiveRemoval(pkt, data, from)
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
@@ -149,6 +152,9 @@ func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker
 	default:
 		to := member(v, m.table.byID.get(packet.IDOf(rest[0].Key)))
 		if to == nil || to == from || !to.Hop.Addr.IsValid() {
+			return false
+		}
+		if rationed := m.links.Load().Ration > 0 || to.Rationed && len(rest) > 1; rationed {
 			return false
 		}
 		if job := (relayed{arrival{Run: run}, hop, from, to}); first.Type == packet.Tunnel {

@@ -35,6 +35,7 @@ type relayed struct {
 
 func (m *Mux) relayTunnel(job relayed) {
 	r, began, sender := &m.relay, m.now(), packet.IDOf(job.from.Key)
+	m.counts.toRelay.Add(uint64(len(job.Data)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {

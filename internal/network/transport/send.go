@@ -21,7 +21,7 @@ func (m *Mux) send(to wire.Key, kind packet.Type, tos packet.TOS, bodies ...[]by
 		m.recent.keep(m.now(), v, to, bodies)
 	}
 	budgeted := kind == packet.Link && len(m.links.Load().Budgets) > 0
-	if next == nil || e.Key != to || budgeted {
+	if next == nil || e.Key != to || budgeted || next.Rationed && len(headers) > 0 {
 		m.stepFor(&packet.Packet{Type: kind}, func(now time.Duration) {
 			for _, body := range bodies {
 				m.node.SendPacket(now, to, packet.Packet{Type: kind, Body: body})
@@ -137,7 +137,7 @@ func (m *Mux) sendMarked(data []byte, to netip.AddrPort, tos packet.TOS) {
 
 type counters struct {
 	control, tunnel, relayed traffic
-	split, orders            atomic.Uint64
+	split, orders, toRelay   atomic.Uint64
 
 	mu    sync.Mutex
 	drops map[wire.Refusal]uint64
@@ -177,6 +177,9 @@ func (t *traffic) received(packets, bytes int) {
 func (t *traffic) read() Traffic {
 	return Traffic{t.rxPackets.Load(), t.rxBytes.Load(), t.txPackets.Load(), t.txBytes.Load()}
 }
+
+// Relayed counts the bytes of tunnels' packets that this device has been given to relay.
+func (m *Mux) Relayed() uint64 { return m.counts.toRelay.Load() }
 
 // Counts is Stats without the routes' part, which takes time for each peer.
 func (m *Mux) Counts() Stats {

@@ -92,7 +92,7 @@ func decodeTurn(b byte) Turn {
 type Congestion uint8
 
 const (
-	// From Tight on, callers make no link to the hub, and do not give it up.
+	// From Tight on, callers make no link to the hub.
 	Tight Congestion = 3
 	// WorstCongestion is the highest level.
 	WorstCongestion Congestion = 5

@@ -27,9 +27,9 @@ type Orders interface {
 	MayHaveMissed(*peers.Peer) bool
 }
 
-// Load says which hubs are so congested that they are asked less often, and given up on only after timing.Unacked.
+// Load says which hubs have said that they are late. Those are asked less often, and given up on only after timing.Unacked.
 type Load interface {
-	IsTight(*peers.Peer) bool
+	IsLate(*peers.Peer) bool
 }
 
 // A Monitor holds the schedule of checks, but for those that look for hubs.
@@ -73,7 +73,7 @@ func (m *Monitor) Listen(p *peers.Peer) (fellSilent bool) {
 			}
 		}
 	}
-	if !m.peers.Owes(p, peers.SilentAfter) || m.load.IsTight(p) && !m.ev.Due(p.OwedSince()+timing.Unacked) {
+	if !m.peers.Owes(p, peers.SilentAfter) || m.load.IsLate(p) && !m.ev.Due(p.OwedSince()+timing.Unacked) {
 		return false
 	}
 	p.GiveUp()
@@ -84,7 +84,7 @@ func (m *Monitor) Listen(p *peers.Peer) (fellSilent bool) {
 func (m *Monitor) NextAsk(p *peers.Peer) time.Duration {
 	at := pace.Never
 	switch {
-	case p.Owing() && m.insistsOn(p) && m.load.IsTight(p):
+	case p.Owing() && m.insistsOn(p) && m.load.IsLate(p):
 		at = p.AskedAt() + max(m.peers.Timeout(p), timing.Queued)
 	case p.Owing() && m.insistsOn(p):
 		at = p.AskedAt() + m.peers.Timeout(p)
@@ -101,7 +101,10 @@ func (m *Monitor) NextAsk(p *peers.Peer) time.Duration {
 	case p.Linked(): // the other end minds this link
 		at = max(p.LastSign(), p.AskedAt()) + timing.Idle
 	}
-	return min(at, p.Due())
+	if at = min(at, p.Due()); m.ev.Now < p.HeldUntil() {
+		return max(at, p.HeldUntil())
+	}
+	return at
 }
 
 // pause is the time between two asks of a peer that has a role.
@@ -123,7 +126,7 @@ func (m *Monitor) pause(p *peers.Peer) time.Duration {
 // isFirstAlive reports whether a peer is a source, and all those before it would have been given up on but for their congestion.
 func (m *Monitor) isFirstAlive(p *peers.Peer) bool {
 	i := slices.Index(m.place.Sources, p)
-	overdue := func(s *peers.Peer) bool { return m.load.IsTight(s) && m.peers.Owes(s, peers.SilentAfter) }
+	overdue := func(s *peers.Peer) bool { return m.load.IsLate(s) && m.peers.Owes(s, peers.SilentAfter) }
 	return i >= 0 && lists.Every(m.place.Sources[:i], overdue)
 }
 

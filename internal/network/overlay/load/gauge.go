@@ -78,4 +78,9 @@ func (g *gauge) queued() bool {
 	return g.stalled <= timing.Stall && g.answers > 0 && g.quickest > g.leastRTT+queueDelay
 }
 
+// late reports whether the hub keeps its callers waiting, whatever it is short of.
+func (g *gauge) late() bool {
+	return g.stalled > timing.Stall || g.answers > 0 && g.quickest > g.leastRTT+queueDelay
+}
+
 func (g *gauge) empty() bool { return g.answers > 0 && g.quickest < g.leastRTT+queueDelay/8 }

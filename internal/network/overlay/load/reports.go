@@ -52,6 +52,11 @@ func (r *Reports) IsTight(p *peers.Peer) bool {
 	return r.Level(p) >= datagram.Tight && r.hubs.Has(p.Key)
 }
 
+// IsLate reports whether a peer is a hub that has said that its answers may be.
+func (r *Reports) IsLate(p *peers.Peer) bool {
+	return r.Level(p) > 0 && r.hubs.Has(p.Key)
+}
+
 // IsStrained reports whether a hub was congested lately.
 func (r *Reports) IsStrained(p *peers.Peer) bool { return r.ev.Now < r.said.Read(p.Slot).strainedUntil }
 
@@ -85,8 +90,8 @@ func (r *Reports) Publish() (congested bool, budgets map[wire.Key]int) {
 			budgets[hub.Key] = level.Budget()
 		}
 	}
-	if level := r.own.Level(); level > 0 {
-		budgets[r.ev.View.Self] = level.Budget()
+	if own := r.own.Budget(); own > 0 {
+		budgets[r.ev.View.Self] = own
 	}
 	return r.passesOn, budgets
 }

@@ -4,6 +4,11 @@
 // A router gives an order no priority, so the only way to put one first is to keep the router's queue short. Once a hub's uplink
 // is full, its callers' retries keep it so, and only the hub can tell that from a caller's own trouble. So the hub keeps
 // one budget of bytes, which falls while its checks are both queued and lost, and it names that budget in every check.
+//
+// A hub that is only late, as when it is short of processor time, names the first level and limits none of its own bytes. Its callers then
+// wait for it, and spare it their repeats and handshakes. If they gave it up instead, they would bury the thinner hubs that they rank next.
+//
+// Tunnels are outside the budget. If what a hub relays keeps its uplink full, it gives each member a ration of that.
 package load
 
 import (
@@ -33,6 +38,9 @@ type Uplink struct {
 	congestion congestion
 	gauge      gauge
 	window     window
+	ration     ration
+	// full is set if the level is the uplink's doing. Otherwise the hub is only late.
+	full bool
 	// wroteAt is when a link was last let write under a budget.
 	wroteAt time.Duration
 	// orderAt is when the newest order came.
@@ -46,6 +54,28 @@ func NewUplink(ev *event.Context, table *peers.Table, list *hubs.List, review *p
 
 // Level is the hub's congestion.
 func (u *Uplink) Level() datagram.Congestion { return u.congestion.level }
+
+// Budget is the control bytes a second that the hub's own uplink has room for, or 0 for any number.
+func (u *Uplink) Budget() int {
+	if !u.full {
+		return 0
+	}
+	return max(u.Level().Budget(), u.leastBudget())
+}
+
+// Ration is directory.Links.Ration.
+func (u *Uplink) Ration() int { return u.ration.bytes }
+
+// Relaying takes how many bytes a second the device is given to relay. A hub in calm makes
+// hardly any checks, so one that relays much makes a few, or it would not see its queue grow.
+func (u *Uplink) Relaying(bytes int) {
+	if !u.hubs.HasSelf() {
+		return
+	}
+	if u.ration.relayed, u.ration.relayedAt = bytes, u.ev.Now; bytes >= leastRelayed && !u.gauge.polling {
+		u.poll(soundings)
+	}
+}
 
 // Asked counts a check.
 func (u *Uplink) Asked(to wire.Key) {
@@ -72,32 +102,51 @@ func (u *Uplink) Stalled(by time.Duration) {
 // OrderCame says that a new order is on its way to the callers.
 func (u *Uplink) OrderCame() { u.orderAt = u.ev.Now }
 
-// Tend ends the gauge's interval if it is time, and sets the level by it.
+// Tend ends the gauge's interval if it is time, and sets the level and the ration by it.
 func (u *Uplink) Tend() {
-	g, now, level := &u.gauge, u.ev.Now, u.Level()
-	if idle := g.asks == 0 && level == 0; idle || !u.ev.Due(g.endAt) {
+	g, now := &u.gauge, u.ev.Now
+	if u.Level() == 0 && u.peers.Swamped() && g.late() { // at once, since callers give a hub up within a second
+		u.setLevel(1)
+	}
+	if idle := g.asks == 0 && u.Level() == 0 && u.Ration() == 0; idle || !u.ev.Due(g.endAt) {
 		return
 	}
-	switch {
+	limited := u.isThin()
+	if u.ration.tend(now, g) || g.full() && !u.full {
+		u.review.Rechoose()
+	}
+	u.judge(g)
+	if u.full = u.Level() > 0 && (u.full || g.full()); limited && !u.full {
+		u.tellEased()
+	}
+	g.polling = u.Level() > 0 || u.Ration() > 0 || g.queued() && u.couldBeFull()
+	g.asks, g.answers, g.endAt = 0, 0, now+GaugeFor
+	if g.polling {
+		u.poll(polls)
+		u.ev.Wake(g.endAt)
+	}
+}
+
+// judge sets the level by an interval.
+func (u *Uplink) judge(g *gauge) {
+	switch now, level := u.ev.Now, u.Level(); {
 	case g.full() && now-u.orderAt < timing.Recent: // an order may still be on its way
 		u.setLevel(u.worstLevel())
 	case g.full():
 		u.setLevel(min(level+2, u.worstLevel()))
 	case level == 0, g.nearlyFull():
+	case !u.full && g.late():
+		u.setLevel(level)
 	case g.empty() && !g.losesSome():
 		u.setLevel(level - min(level, 2))
 	case now >= u.congestion.easeAt, g.empty():
 		u.setLevel(level - 1)
 	}
-	if level > 0 && u.Level() == 0 {
-		u.tellEased()
-	}
-	g.polling = u.Level() > 0 || g.queued() && peers.Count(u.peers.All(), u.peers.Calls) >= polls
-	g.asks, g.answers, g.endAt = 0, 0, now+GaugeFor
-	if g.polling {
-		u.poll()
-		u.ev.Wake(g.endAt)
-	}
+}
+
+// couldBeFull reports whether the hub has enough callers, or relays enough, for a queue to be its own doing.
+func (u *Uplink) couldBeFull() bool {
+	return u.ration.relaysMuch(u.ev.Now) || peers.Count(u.peers.All(), u.peers.Calls) >= polls
 }
 
 func (u *Uplink) setLevel(level datagram.Congestion) {
@@ -106,22 +155,29 @@ func (u *Uplink) setLevel(level datagram.Congestion) {
 	}
 }
 
-// worstLevel keeps the budget near what the uplink is known to carry, since a processor that is overloaded looks like a full uplink.
+// worstLevel is the last whose budget is at least leastBudget. The callers of a wide hub are many, so level 1 gives each a fair share of that too.
 func (u *Uplink) worstLevel() datagram.Congestion {
-	const perCaller, perKbit = 64, 1000 / 8 / 4 // bytes a second
-	least, level := max(u.callers.count*perCaller, int(u.ev.Around.Uplinks[u.ev.View.Self])*perKbit), datagram.WorstCongestion
-	for level > 0 && level.Budget() < least {
+	level := datagram.WorstCongestion
+	for level > 1 && level.Budget() < u.leastBudget() {
 		level--
 	}
 	return level
 }
 
+// leastBudget keeps the budget near what the uplink is known to carry, since a processor that is overloaded can look like a full uplink.
+func (u *Uplink) leastBudget() int {
+	const perCaller, perKbit = 64, 1000 / 8 / 4 // bytes a second
+	return max(u.callers.count*perCaller, int(u.ev.Around.Uplinks[u.ev.View.Self])*perKbit)
+}
+
 // poll checks the callers that have waited longest, evenly over the next interval. That also tells them the level.
-func (u *Uplink) poll() {
+func (u *Uplink) poll(count int) {
 	callers := lists.Filter(u.peers.All(), u.peers.Calls)
 	slices.SortStableFunc(callers, func(a, b *peers.Peer) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
-	for i, p := range callers[:min(len(callers), polls)] {
-		p.AskBy(u.ev.Now + GaugeFor*time.Duration(i)/polls)
+	for i, p := range callers[:min(len(callers), count)] {
+		at := u.ev.Now + GaugeFor*time.Duration(i)/time.Duration(count)
+		p.AskBy(at)
+		u.ev.Wake(at)
 	}
 }
 
@@ -132,8 +188,8 @@ func (u *Uplink) tellEased() {
 	}
 }
 
-// limits reports whether what goes to a peer counts against a budget.
-func (u *Uplink) limits(to wire.Key) bool { return u.Level() > 0 && !u.ev.Near(to) }
+// isThin reports whether the hub has a budget that is too small for its links to share a window.
+func (u *Uplink) isThin() bool { return u.full && u.Budget() <= datagram.Congestion(1).Budget() }
 
 // Received follows a packet on the link from a peer, and reports whether it has made room.
 func (u *Uplink) Received(now time.Duration, from wire.Key) bool { return u.window.release(now, from) }
@@ -143,7 +199,7 @@ func (u *Uplink) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
 	switch {
 	case !u.hubs.HasSelf(), u.ev.Near(to):
 		return true
-	case !u.limits(to):
+	case !u.isThin():
 		return u.window.take(now, to, bytes, windowFor(cmp.Or(u.ev.Around.Uplinks[u.ev.View.Self], directory.UsualUplink)))
 	}
 	if now < u.wroteAt+timing.Grain { // the last write may not have left yet

@@ -89,6 +89,8 @@ type Peer struct {
 	answerTo time.Duration
 	// due is when to ask outside the usual pace, or pace.Never. With unlessEqual, equal digests call that off.
 	due time.Duration
+	// heldUntil is the soonest that it may be asked.
+	heldUntil time.Duration
 	// followedAt is when it last said that this device is one of its sources, and usedAt when some part last had a use for it.
 	linkedAt, followedAt, usedAt time.Duration
 
@@ -112,6 +114,9 @@ func (p *Peer) AnswerTo() time.Duration { return p.answerTo }
 
 // Due is when to ask it outside the usual pace, or pace.Never.
 func (p *Peer) Due() time.Duration { return p.due }
+
+// HeldUntil is the soonest that a hub has room to ask it.
+func (p *Peer) HeldUntil() time.Duration { return p.heldUntil }
 
 // LastSign is when it last answered, or said that it follows this device.
 func (p *Peer) LastSign() time.Duration { return max(p.heard, p.followedAt) }

@@ -28,6 +28,7 @@ type Table struct {
 	reserveCheck time.Duration
 	lag          lag
 	agenda       agenda
+	allowance    allowance
 }
 
 // NewTable returns an empty table.
@@ -129,6 +130,9 @@ func (t *Table) Timeout(p *Peer) time.Duration {
 	switch {
 	case t.InReserve(p) && p.heard != event.LongAgo: // so it is silent once it has missed two checks
 		return t.reserveCheck / 3
+	case t.Swamped() && p.Role == Unwanted && !t.ev.Near(p.Key):
+		t.ev.Wake(t.allowance.swampedUntil)
+		return max(p.RTT.Timeout(), timing.Queued)
 	case p.RTT != 0 && t.ev.Now < t.lag.until:
 		t.ev.Wake(t.lag.until)
 		return max(p.RTT.Timeout(), t.lag.least)

@@ -58,6 +58,8 @@ type Snapshot struct {
 	NeedsTCP bool
 	// Turn is the least time between two questions to the peer about a tunnel, if it is crowded.
 	Turn time.Duration
+	// Rationed is set if the peer is a relay that has room for only so much, and the node must see the data that is given to it.
+	Rationed bool
 	// Gone is set once the peer is forgotten.
 	Gone bool
 }

@@ -166,6 +166,9 @@ func (d *stack) Receive(p simnet.Packet) {
 	if d.watched {
 		d.tracePacket("from", hop, body)
 	}
+	if len(d.Advertise) > 0 && body.Type == packet.Tunnel && !body.Arrived() {
+		d.relayed, d.consultAt = d.relayed+body.Size(), min(d.consultAt, d.now()+time.Second)
+	}
 	// Only its receiver can open a message.
 	if misdelivered := body.Type == packet.Message && body.Arrived() && body.To != d.Key; !misdelivered {
 		d.routes.Receive(d.now(), hop, body.Packet)

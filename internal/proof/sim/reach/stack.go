@@ -41,6 +41,8 @@ type stack struct {
 	overlayAt, surveyAt, surveyed time.Duration
 	// consultAt is when it is next told of the tunnels in use.
 	consultAt time.Duration
+	// relayed counts the tunnel bytes that it has been given to relay since it was last told of those.
+	relayed int
 	// around and chosen are the last words of the routes and of the overlay.
 	around overlay.Surroundings
 	chosen overlay.Links
@@ -121,7 +123,10 @@ func (d *stack) Wake() {
 func (d *stack) consult() {
 	partners := d.routes.At(d.now()).Partners()
 	d.overlay.Consult(d.now(), partners)
-	if d.consultAt = simnet.Never; len(partners) > 0 {
+	if d.relayed > 0 {
+		d.overlay.Relaying(d.now(), d.relayed)
+	}
+	if d.relayed, d.consultAt = 0, simnet.Never; len(partners) > 0 {
 		d.consultAt = d.now() + time.Second
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
+	"qmesh/internal/proof/sim/simnet"
 )
 
 // Idle renewals take half of these uplinks, and three entries would take all that is left for a minute.
@@ -44,5 +47,54 @@ func TestAnEntryCrossesTheLastTwoThinHubs(t *testing.T) {
 	w.pass(wholeWithin)
 	if slices.ContainsFunc(w.seats, func(s *Seat) bool { return s.running() && s.device.Position() == 0 }) {
 		t.Error("it was not logged in time")
+	}
+}
+
+// Eight devices behind hard NATs each send 1 Mbit/s to another, through three hubs of 1 Mbit/s. A ninth has a light flow.
+func TestAnEntryCrossesHubsThatRelayedDataOverfills(t *testing.T) {
+	t.Parallel()
+	const hubs, senders = 3, 8
+	w := newWorld(1, Options{Design: Shipped})
+	w.layOut(shape{sites: 7, fewest: 2, most: 2, reachable: hubs, on443: hubs, lone: senders + 2, lease: 48 * time.Hour})
+	for _, at := range w.sites[:hubs] {
+		at.Set(simnet.Uplink{Delay: 10 * ms, Up: 1e6, Down: 1e6, Queue: 800 * ms, NAT: at.Uplink().NAT})
+	}
+	vans := w.seats[len(w.seats)-senders-2:]
+	for _, van := range vans {
+		van.home.Set(simnet.Uplink{Delay: 30 * ms, Loss: 0.01, NAT: simnet.Hard})
+	}
+	w.boot(false)
+	carried := 0
+	for i, van := range vans[:senders] {
+		d, data := van.device.(*stack), append(tunnelPacket(request), make([]byte, 1100)...)
+		var send func()
+		send = func() {
+			d.sendData(vans[(i+1)%senders].Key, data)
+			d.settle()
+			w.net.After(10*ms, send)
+		}
+		w.net.After(time.Duration(i)*ms, send)
+		d.meddle = func(_ *stack, e *route.Effects) {
+			for _, p := range e.Delivered {
+				if p.Type == packet.Tunnel {
+					carried += p.Size()
+				}
+			}
+		}
+	}
+	w.pass(15 * time.Second)
+	light := vans[senders]
+	light.peer, carried = vans[senders+1], 0
+	light.carry()
+	w.pass(5 * time.Second)
+	light.flow = flow{answered: w.net.Now()}
+	w.issue(w.sites[hubs].seats[1])
+	w.pass(10 * time.Second)
+	behind := lists.Filter(w.seats, func(s *Seat) bool { return s.device.Position() == 0 })
+	w.pass(15 * time.Second)
+	used, silence := float64(carried)/30/(hubs*1e6/8), max(light.flow.longest, w.net.Now()-light.flow.answered)
+	t.Logf("%d lack the entry, the hubs relayed %.2f of what they can, and a light flow was silent for %v", len(behind), used, silence)
+	if len(behind) > 0 || used < 0.4 || silence > 3*time.Second {
+		t.Fail()
 	}
 }

@@ -1,0 +1,50 @@
+package load
+
+import "time"
+
+const (
+	// A hub that relays under leastRelayed bytes a second cannot be full of them.
+	leastRelayed = 16_000
+	// One that relays more makes soundings checks a second.
+	soundings = 2
+	// leastRation still carries a terminal or a form.
+	leastRation = 4000
+)
+
+// A ration is how many bytes of tunnel data a hub relays each second for any one member. It is the same
+// for all, so the heaviest senders give way first. There is none unless relayed data has kept the uplink full.
+type ration struct {
+	bytes int
+	// relayed is how many bytes a second the hub was given to relay, up to relayedAt. filled is how many that was when the ration began.
+	relayed, filled int
+	relayedAt       time.Duration
+	// wasFull is the gauge's last word. One interval is too little, since answers that a new queue has only delayed count as lost in it.
+	wasFull bool
+}
+
+func (r *ration) relaysMuch(now time.Duration) bool {
+	return r.relayed >= leastRelayed && now-r.relayedAt <= 2*GaugeFor
+}
+
+// tend follows the gauge's interval, and reports whether the ration has changed. It ends once it would let one member send twice what filled the hub.
+func (r *ration) tend(now time.Duration, g *gauge) (changed bool) {
+	was, full := r.bytes, g.full()
+	switch {
+	case r.bytes == 0:
+		if full && r.wasFull && r.relaysMuch(now) {
+			r.bytes, r.filled = r.relayed/2, r.relayed
+		}
+	case full:
+		r.bytes = max(r.bytes/2, leastRation)
+	case g.nearlyFull():
+		r.bytes = max(r.bytes*3/4, leastRation)
+	case r.bytes >= 2*r.filled:
+		r.bytes = 0
+	case g.queued():
+		r.bytes += r.bytes / 32
+	default:
+		r.bytes += r.bytes / 4
+	}
+	r.wasFull = full
+	return r.bytes != was
+}
