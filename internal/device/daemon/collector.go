@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 // In the mode that small devices use, the heap may grow by leastGrowth percent between
@@ -47,9 +48,17 @@ func (p pace) after(live uint64) pace {
 	return pace{p.percent, usual}
 }
 
-// Each link and proxied connection has goroutines. With more than crowd a device is no small one, and what its
-// heap gains is connections that will stay, so it may grow by at least crowdGrowth percent.
-const crowd, crowdGrowth = 500, 60
+// Each link and proxied connection has goroutines, and a tunnel has none. With more than crowd goroutines or crowdTunnels a device
+// is no small one, and what its heap gains is connections that will stay, so it may grow by at least crowdGrowth percent.
+const crowd, crowdTunnels, crowdGrowth = 500, 128, 60
+
+// countTunnels is that of the process's daemon, while one runs.
+var countTunnels atomic.Pointer[func() int]
+
+func isCrowded() bool {
+	count := countTunnels.Load()
+	return runtime.NumGoroutine() > crowd || count != nil && (*count)() > crowdTunnels
+}
 
 // paceCollector applies that to the process, from now on.
 var paceCollector = sync.OnceFunc(func() { repace(pace{}) })
@@ -59,7 +68,7 @@ func repace(last pace) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	next := last.after(live[0].Value.Uint64())
-	if runtime.NumGoroutine() > crowd {
+	if isCrowded() {
 		next.percent = max(next.percent, crowdGrowth)
 	}
 	if next.percent != last.percent {

@@ -29,9 +29,17 @@ func TestTheCollectorTightensAsTheHeapGrows(t *testing.T) {
 		go func() { <-release }()
 	}
 	if !settles(func(percent uint64) bool { return percent == crowdGrowth }) {
-		t.Error("a device with many tunnels got no more room")
+		t.Error("a device with many links got no more room")
 	}
 	close(release)
+	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
+		t.Error("it kept that room after they closed")
+	}
+	countTunnels.Store(new(func() int { return 600 }))
+	if !settles(func(percent uint64) bool { return percent == crowdGrowth }) {
+		t.Error("a server with many tunnels got no more room")
+	}
+	countTunnels.Store(nil)
 	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
 		t.Error("it kept that room after they closed")
 	}

@@ -106,7 +106,10 @@ func Start(cfg Config) (*Daemon, error) {
 	if err := d.goOnline(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	tunnels := func() int { return d.tunnel.Stats().Peers }
+	countTunnels.Store(&tunnels)
 	go func() {
+		defer countTunnels.CompareAndSwap(&tunnels, nil)
 		<-d.tunnel.Done() // as when somebody deletes the interface
 		_ = d.Close()     // Err reports the cause
 	}()

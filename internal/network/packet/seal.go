@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cloudflare/circl/dh/x25519"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"qmesh/internal/base/wire"
@@ -36,14 +37,14 @@ func NewPair(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (Pair, e
 	if err != nil {
 		return Pair{}, err
 	}
-	shared, err := own.ECDH(public)
-	if err != nil {
-		return Pair{}, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
+	var shared x25519.Key // CIRCL takes two thirds of the standard library's time
+	if !x25519.Shared(&shared, (*x25519.Key)(own.Bytes()), (*x25519.Key)(public.Bytes())) {
+		return Pair{}, fmt.Errorf("%w: %s has a low order", wire.ErrMalformed, other.Short())
 	}
 	keys := []wire.Key{self, other}
 	slices.SortFunc(keys, wire.Key.Compare)
 	var p Pair
-	key, err := hkdf.Key(sha256.New, shared, slices.Concat(log[:], keys[0][:], keys[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize+len(p.nonces)+2)
+	key, err := hkdf.Key(sha256.New, shared[:], slices.Concat(log[:], keys[0][:], keys[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize+len(p.nonces)+2)
 	if err != nil {
 		return Pair{}, err
 	}
