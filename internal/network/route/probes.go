@@ -85,7 +85,7 @@ func (n *Node) answer(p *peers.Peer, pr *probe.Probe, r peers.Path, size int) {
 		n.prober.Challenge(p, r, reply)
 		return
 	}
-	n.prober.Send(p, r, probe.Message{Probe: reply, Crowd: probe.Crowd(n.crowd.Far(p))})
+	n.prober.Send(p, r, probe.Message{Probe: reply})
 }
 
 // answered takes proof that r worked in both directions when its challenge was made.

@@ -184,7 +184,7 @@ func TestACrowdIsToldOfItselfWhileItGathers(t *testing.T) {
 		uplinks, specs = append(uplinks, hard), append(specs, spec{site: 2 + i})
 	}
 	w := newWorld(t, 1, uplinks, specs)
-	server, told := w.devices[1], false
+	server, told, inChallenge := w.devices[1], false, false
 	w.link(server, w.devices[0])
 	w.wait(10 * time.Second)
 	server.sent = nil
@@ -197,9 +197,12 @@ func TestACrowdIsToldOfItselfWhileItGathers(t *testing.T) {
 	}
 	for _, s := range server.sent {
 		m, _ := probe.Decode(s.Packet.Body)
-		told = told || m.Crowd > 0
+		told, inChallenge = told || m.Crowd > 0, inChallenge || m.Crowd > 0 && m.Asks()
 	}
 	if !told {
 		t.Error("no answer said so")
+	}
+	if !inChallenge {
+		t.Error("no first answer said so, which costs a datagram for each client")
 	}
 }

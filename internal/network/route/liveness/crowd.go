@@ -91,7 +91,7 @@ func (c *Crowd) uses(p *peers.Peer) bool {
 	return opening || c.ev.Within(timing.Idle, p.UsedAt)
 }
 
-// Far returns the size of this device's crowd beyond the LAN, if a peer is one of it, and otherwise 0. Each answer to a probe says so.
+// Far returns the size of this device's crowd beyond the LAN, if a peer is one of it, and otherwise 0.
 func (c *Crowd) Far(p *peers.Peer) uint16 {
 	if c.far == 0 || !c.uses(p) || c.ev.Site.Near(p.Key) {
 		return 0
@@ -99,14 +99,21 @@ func (c *Crowd) Far(p *peers.Peer) uint16 {
 	return uint16(min(c.far, mostTold))
 }
 
-// Untold follows a tunnel's packet. It returns Far once for each peer, since one whose flow is acknowledged seldom probes.
-func (c *Crowd) Untold(p *peers.Peer) uint16 {
+// Tell returns Far for a message to the peer. Each answer to a probe has it.
+func (c *Crowd) Tell(p *peers.Peer) uint16 {
 	size := c.Far(p)
-	if size == 0 || c.crowds.Read(p.Slot).toldAt != 0 {
+	if size > 0 {
+		c.crowds.Edit(p.Slot).toldAt = c.ev.Now
+	}
+	return size
+}
+
+// Untold follows a tunnel's packet. It is Tell for a peer that has had no such answer, since one whose flow is acknowledged seldom probes.
+func (c *Crowd) Untold(p *peers.Peer) uint16 {
+	if c.crowds.Read(p.Slot).toldAt != 0 {
 		return 0
 	}
-	c.crowds.Edit(p.Slot).toldAt = c.ev.Now
-	return size
+	return c.Tell(p)
 }
 
 // MayGather reports whether a crowd may be calling this device that it has yet to count, as after a restart.

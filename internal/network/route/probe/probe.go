@@ -23,6 +23,7 @@ type Prober struct {
 	peers    *peers.Table
 	ways     *ways.Map
 	timeouts *liveness.Timeouts
+	crowd    *liveness.Crowd
 	sender   *send.Sender
 	// shuns reports whether this device has found that UDP straight to a peer withholds data.
 	shuns func(*peers.Peer) bool
@@ -31,8 +32,8 @@ type Prober struct {
 }
 
 // New returns a Prober whose challenges a secret keys.
-func New(ev *event.Context, table *peers.Table, m *ways.Map, timeouts *liveness.Timeouts, sender *send.Sender, shuns func(*peers.Peer) bool, secret [32]byte) *Prober {
-	return &Prober{ev: ev, peers: table, ways: m, timeouts: timeouts, sender: sender, shuns: shuns, secret: secret}
+func New(ev *event.Context, table *peers.Table, m *ways.Map, timeouts *liveness.Timeouts, crowd *liveness.Crowd, sender *send.Sender, shuns func(*peers.Peer) bool, secret [32]byte) *Prober {
+	return &Prober{ev: ev, peers: table, ways: m, timeouts: timeouts, crowd: crowd, sender: sender, shuns: shuns, secret: secret}
 }
 
 // Fresh returns a challenge for a peer at a hop, which is the zero Hop for any relays.
@@ -76,7 +77,9 @@ func (r *Prober) Send(p *peers.Peer, on peers.Path, m Message) {
 	if on.None() || r.ev.View.IsBarred(p.Key) {
 		return
 	}
-	m.Shuns = m.Answers() && on.UDP() && r.shuns(p)
+	if m.Answers() {
+		m.Shuns, m.Crowd = on.UDP() && r.shuns(p), Crowd(r.crowd.Tell(p))
+	}
 	if message := r.packet(p, m); on.Direct() {
 		r.ev.SendWhole(on.Hop, message)
 	} else {
