@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -45,6 +46,24 @@ func (l *Ledger) Lately() iter.Seq[Entry] {
 			}
 		}
 	}
+}
+
+// LatelyMayNameALeaver reports whether removal.MayNameALeaver holds for any entry of Lately. It reads each from the disk only once.
+func (l *Ledger) LatelyMayNameALeaver() (may bool) {
+	known := make(map[uint64]bool, lately)
+	for position := range l.newest(lately) {
+		names, read := l.namesLeaver[position]
+		if !read {
+			r, held := l.Record(position)
+			if !held {
+				break
+			}
+			names = removal.MayNameALeaver(r.Entry.Body)
+		}
+		known[position], may = names, may || names
+	}
+	l.namesLeaver = known
+	return may
 }
 
 // unsettled reports whether the accepted log is not known to hold a change, or

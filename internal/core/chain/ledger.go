@@ -74,9 +74,11 @@ type Ledger struct {
 	suspenders map[wire.Key][]wire.Key
 	proofs     map[wire.Key]*Proof
 
-	stage      stage
-	lately     loggedOrders
-	unreadable uint64
+	stage  stage
+	lately loggedOrders
+	// namesLeaver is what LatelyMayNameALeaver last found, by position.
+	namesLeaver map[uint64]bool
+	unreadable  uint64
 	// These are of the call to Add under way.
 	news         News
 	quorumBefore int

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -14,7 +15,18 @@ type table struct {
 	entries map[id]*entry
 	// version counts the changes.
 	version uint64
+	// changes is oldest first. It holds each entry's last change, and some earlier ones.
+	changes []change
+	// No live entry was last heard before oldest.
+	oldest time.Duration
 }
+
+type change struct {
+	version uint64
+	of      *entry
+}
+
+func (c change) superseded() bool { return c.version != c.of.version }
 
 type entry struct {
 	id      id
@@ -72,12 +84,32 @@ func (n *Node) note(speaker id, at time.Duration, p pulse) *entry {
 		n.touch(e)
 	}
 	e.heard, e.live, e.pulse, n.entries[speaker] = at, true, p, e
+	n.oldest = min(n.oldest, at)
 	return e
 }
 
 func (n *Node) touch(e *entry) {
 	n.version++
 	e.version = n.version
+	if n.changes = append(n.changes, change{e.version, e}); len(n.changes) > 2*len(n.entries) {
+		n.changes = slices.DeleteFunc(n.changes, change.superseded)
+	}
+}
+
+// lapse notes the speakers that are no longer in touch.
+func (n *Node) lapse() {
+	if n.now-n.oldest <= n.liveFor() {
+		return
+	}
+	n.oldest = n.now
+	for _, e := range n.entries {
+		if e.live && n.now-e.heard > n.liveFor() {
+			e.live = false
+			n.touch(e)
+		} else if e.live {
+			n.oldest = min(n.oldest, e.heard)
+		}
+	}
 }
 
 // fill adds the rows that have changed since a place, the oldest change first.
@@ -85,20 +117,15 @@ func (n *Node) fill(a *answer, since place) {
 	if since.Run != n.run {
 		since.Version = 0
 	}
-	var changed []*entry
-	for _, e := range n.entries {
-		if e.live && n.now-e.heard > n.liveFor() {
-			e.live = false
-			n.touch(e)
-		}
-		if e.version > since.Version {
-			changed = append(changed, e)
-		}
-	}
-	slices.SortFunc(changed, func(a, b *entry) int { return cmp.Compare(a.version, b.version) })
+	n.lapse()
+	first := sort.Search(len(n.changes), func(i int) bool { return n.changes[i].version > since.Version })
 	a.Place.Version = n.version
 	size := 0
-	for _, e := range changed {
+	for _, c := range n.changes[first:] {
+		if c.superseded() {
+			continue
+		}
+		e := c.of
 		r := row{ID: e.id, Pulse: e.pulse}
 		if !e.live {
 			r.Silence = uint32((n.now - e.heard + time.Second - 1) / time.Second)

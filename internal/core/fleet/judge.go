@@ -70,10 +70,10 @@ func (n *Node) patience() time.Duration { return 3 * n.round }
 
 // list follows the membership, and keeps what is known of the sites and speakers that remain.
 func (n *Node) list() {
-	if n.listed == n.view.Roster {
+	same := n.listed == n.view.Roster || n.listed != nil && n.listed.SameSites(n.view.Roster)
+	if n.listed = n.view.Roster; same {
 		return
 	}
-	n.listed = n.view.Roster
 	was, now, speakers := map[string]*site{}, map[string]*site{}, map[id]*speaker{}
 	spoke, wasDark := map[*site][]*speaker{}, map[*site]bool{}
 	for _, s := range n.sites {
@@ -175,7 +175,8 @@ func (n *Node) update(sp *speaker) {
 	if !sp.known || sp.pulse.Lease > 0 {
 		sp.leasedAt = n.now
 	}
-	w, ok := n.agreed(n.words(sp.id))
+	var room [8]word
+	w, ok := n.agreed(n.appendWords(room[:0], sp.id))
 	if sp.key == n.view.Self {
 		w, ok = word{heard: n.now, pulse: n.pulse}, n.pulse.Up > 0
 	}

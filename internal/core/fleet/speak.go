@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -83,7 +82,7 @@ func (n *Node) speak(hubs []wire.Key) {
 
 // rumoured reports whether any collector says that a voucher is giving its pulse.
 func (n *Node) rumoured(key wire.Key) bool {
-	return slices.ContainsFunc(n.words(idOf(key)), func(w word) bool { return n.now-w.heard < n.lateAfter() })
+	return slices.ContainsFunc(n.appendWords(nil, idOf(key)), func(w word) bool { return n.now-w.heard < n.lateAfter() })
 }
 
 func (n *Node) ask(c *collector) {
@@ -117,8 +116,8 @@ func (n *Node) answered(c *collector, a answer) {
 	}
 }
 
-// words returns what the collectors say of a speaker. What this voucher has heard itself counts for M of them.
-func (n *Node) words(speaker id) (all []word) {
+// appendWords appends what the collectors say of a speaker. What this voucher has heard itself counts for M of them.
+func (n *Node) appendWords(all []word, speaker id) []word {
 	for _, c := range n.collectors {
 		w, ok := c.rows[speaker]
 		if w.live && c.wholeAt != 0 {
@@ -129,7 +128,9 @@ func (n *Node) words(speaker id) (all []word) {
 		}
 	}
 	if e := n.entries[speaker]; e != nil {
-		all = append(all, slices.Repeat([]word{{heard: e.heard, pulse: e.pulse}}, n.authority().M())...)
+		for range n.authority().M() {
+			all = append(all, word{heard: e.heard, pulse: e.pulse})
+		}
 	}
 	return all
 }
@@ -141,7 +142,7 @@ func (n *Node) agreed(all []word) (_ word, ok bool) {
 		return word{}, false
 	}
 	mth := func(compare func(a, b word) int) word {
-		lists.Sort(all, compare)
+		slices.SortFunc(all, compare) // which makes no garbage, as each tick asks after every voucher
 		return all[len(all)-m]
 	}
 	heard := mth(func(a, b word) int { return cmp.Compare(a.heard, b.heard) }).heard

@@ -49,7 +49,7 @@ func (n *Node) recognisesSite(self *roster.Member, nearby []wire.Key) bool {
 func (n *Node) computersOf(home string) uint32 {
 	if n.counted != n.view.Roster {
 		n.computers, n.counted = 0, n.view.Roster
-		for m := range n.counted.Scan() {
+		for m := range n.counted.Mentioning([]byte(home)) {
 			if m.Networks[0] == home && !m.Phone() && !n.view.IsVoucher(m.Key) {
 				n.computers++
 			}

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/wire"
@@ -36,6 +37,16 @@ func (d *draft) inheritVoucherIndex() {
 	if !d.editedVoucher && slices.Equal(d.authority.Vouchers, d.parent.Authority().Vouchers) {
 		d.recent.vouchers.Store(d.parent.recent.vouchers.Load())
 	}
+}
+
+// SameSites reports whether two rosters surely have the same home networks, with the same vouchers and standbys in each.
+func (r *Roster) SameSites(o *Roster) bool {
+	for i := range r.homes {
+		if !slices.EqualFunc(r.homes[i], o.homes[i], func(a, b counted[string]) bool { return a.value == b.value }) {
+			return false
+		}
+	}
+	return r.voucherIndex() == o.voucherIndex() && maps.Equal(r.pairs, o.pairs)
 }
 
 // VouchersIn returns the vouchers that are in a network, sorted. The caller must not change the slice.

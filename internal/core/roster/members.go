@@ -194,6 +194,17 @@ func (r *Roster) scan(records iter.Seq[trie.Cursor]) iter.Seq[*Member] {
 	}
 }
 
+// Mentioning is Scan for the few members whose fields may hold one of some values, such as a network's name or a key. It decodes no others.
+func (r *Roster) Mentioning(values ...[]byte) iter.Seq[*Member] {
+	return func(yield func(*Member) bool) {
+		for c := range r.sets[memberSet].All() {
+			if slices.ContainsFunc(values, func(value []byte) bool { return bytes.Contains(c.Record, value) }) && !yield(decodeMember(c.Record)) {
+				return
+			}
+		}
+	}
+}
+
 func (r *Roster) walk(records iter.Seq[trie.Cursor], room func() *Member) iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
 		decoder := newMemberDecoder()

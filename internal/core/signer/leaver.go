@@ -168,10 +168,11 @@ func (b *board) overtakenWhole(c *roster.Change) bool {
 
 // loggedRemnants returns those of the removals in the saved entries that every tool is given.
 func (b *board) loggedRemnants() (remnants []remnant) {
-	entries := slices.AppendSeq(lists.Map(b.Ancestry(b.Tip), func(n *chain.Node) chain.Entry { return n.Entry }), b.Ledger.Lately())
-	if !slices.ContainsFunc(entries, func(e chain.Entry) bool { return removal.MayNameALeaver(e.Body) }) {
+	entries := lists.Map(b.Ancestry(b.Tip), func(n *chain.Node) chain.Entry { return n.Entry })
+	if !slices.ContainsFunc(entries, func(e chain.Entry) bool { return removal.MayNameALeaver(e.Body) }) && !b.Ledger.LatelyMayNameALeaver() {
 		return nil
 	}
+	entries = slices.AppendSeq(entries, b.Ledger.Lately())
 	var gifts []roster.Change
 	var positions []uint64
 	for _, e := range entries {

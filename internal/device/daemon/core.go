@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -96,7 +95,7 @@ func (d *Daemon) settle() {
 	if d.owed.view {
 		d.tunnel.ViewChanged()
 		d.mux.ViewChanged()
-		if v := d.View(); bearsOnLinks(d.reviewed, v, d.mesh.Peers()) {
+		if v := d.View(); bearsOnLinks(d.reviewed, v, d.mesh.Linked) {
 			d.reviewed = v
 			d.mesh.Review()
 		}
@@ -114,14 +113,17 @@ func (d *Daemon) settle() {
 }
 
 // bearsOnLinks reports whether a view may change the choice of neighbours. Most orders do not.
-func bearsOnLinks(was, v *view.View, linked []wire.Key) bool {
+func bearsOnLinks(was, v *view.View, linked func(wire.Key) bool) bool {
 	switch {
 	case was == nil, v.Roster != was.Roster, v.Position != was.Position, v.Attended != was.Attended, !maps.Equal(v.Provisional, was.Provisional):
 		return true
 	}
-	return slices.ContainsFunc(slices.Concat(linked, v.Roster.Authority().Vouchers, []wire.Key{v.Self}), func(key wire.Key) bool {
-		return v.IsBarred(key) && !was.IsBarred(key)
-	})
+	for key := range v.Barred {
+		if !was.IsBarred(key) && (key == v.Self || v.Roster.Authority().IsVoucher(key) || linked(key)) {
+			return true
+		}
+	}
+	return false
 }
 
 // report tells watchers of an event now, and the log soon.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -15,7 +16,7 @@ func TestLinksAreChosenAgainUnlessAnOrderIsAgainstABystander(t *testing.T) {
 	for name, want := range map[string]bool{"clinic-1-device-1": true, "clinic-1-device-2": true, "clinic-2-gateway": true, "clinic-2-device-1": false} {
 		v := was
 		v.Barred = map[wire.Key]struct{}{org.Key(name): {}}
-		if bearsOnLinks(&was, &v, linked) != want {
+		if bearsOnLinks(&was, &v, func(key wire.Key) bool { return slices.Contains(linked, key) }) != want {
 			t.Errorf("an order against %s: want %t", name, want)
 		}
 	}

@@ -229,12 +229,7 @@ func (l *lookout) look() bool {
 			present = append(present, phone.Key)
 		}
 	}
-	for key := range v.Roster.Keys() {
-		if time.Since(d.tunnel.LastAccepted(key)) <= lookEvery {
-			present = append(present, key)
-		}
-	}
-	return l.note("", present...)
+	return l.note("", append(present, d.tunnel.AcceptedSince(time.Now().Add(-lookEvery))...)...)
 }
 
 func (l *lookout) follow() {

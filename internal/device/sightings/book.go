@@ -4,8 +4,10 @@ package sightings
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,6 +36,10 @@ type ID uint32
 func IDOf(m *roster.Member) ID {
 	a := m.Addr.As4()
 	return ID(a[0])<<24 | ID(a[1])<<16 | ID(a[2])<<8 | ID(a[3])
+}
+
+func (id ID) addr() netip.Addr {
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(id))))
 }
 
 // A Row is what one gateway knows of one device.
@@ -185,19 +191,30 @@ func (b *Book) Saw(m *roster.Member, date time.Time, release string) {
 
 // Follow starts to count the silence of each member that this gateway answers for, and forgets the removed.
 func (b *Book) Follow(d Duties, self wire.Key) {
-	members := map[ID]bool{}
-	for m := range d.v.Roster.Scan() {
-		if members[IDOf(m)] = true; slices.Contains(d.Gateways(m), self) {
+	ours := map[ID]bool{}
+	for m := range d.mayFallTo(self) {
+		if slices.Contains(d.Gateways(m), self) {
+			ours[IDOf(m)] = true
 			b.row(IDOf(m))
 			if m.Phone() {
 				b.Place(m, true)
 			}
-		} else if row := b.rows[IDOf(m)]; row != nil { // it has had no reason to call here, should it become this gateway's
+		}
+	}
+	removed := func(id ID) bool {
+		if ours[id] {
+			return false
+		}
+		_, member := d.v.Roster.ByAddr(id.addr())
+		return !member
+	}
+	maps.DeleteFunc(b.rows, func(id ID, _ *Row) bool { return removed(id) })
+	maps.DeleteFunc(b.near, func(id ID, _ bool) bool { return removed(id) })
+	for id, row := range b.rows {
+		if !ours[id] { // it has had no reason to call here, should it become this gateway's
 			row.Silence = 0
 		}
 	}
-	maps.DeleteFunc(b.rows, func(id ID, _ *Row) bool { return !members[id] })
-	maps.DeleteFunc(b.near, func(id ID, _ bool) bool { return !members[id] })
 }
 
 func (b *Book) after(id ID) (rows []Row) {

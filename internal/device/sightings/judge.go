@@ -2,6 +2,7 @@ package sightings
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,16 @@ func (d Duties) Gateways(m *roster.Member) []wire.Key {
 		return []wire.Key{m.Via, standby.Key}
 	}
 	return []wire.Key{m.Via}
+}
+
+// mayFallTo yields at least the members that have a gateway among their Gateways. Those of a site with no voucher fall to the listed hubs, if there are any.
+func (d Duties) mayFallTo(key wire.Key) iter.Seq[*roster.Member] {
+	r := d.v.Roster
+	gateway, member := r.Member(key)
+	if _, hub := r.Hub(key); hub || !member || len(d.v.Hubs()) == 0 {
+		return r.Scan()
+	}
+	return r.Mentioning([]byte(gateway.Networks[0]), key[:], r.Principal(gateway).Key[:])
 }
 
 // Keepers returns all that keep a book: the vouchers, and the gateways of phones.

@@ -43,6 +43,16 @@ func (t *Tunnel) LastAccepted(key wire.Key) time.Time {
 	return time.Time{}
 }
 
+// AcceptedSince lists the keys whose LastAccepted is no earlier than a time.
+func (t *Tunnel) AcceptedSince(at time.Time) (keys []wire.Key) {
+	for key, last := range t.accepted.last.Range {
+		if last.(*atomic.Int64).Load() >= at.UnixMilli() {
+			keys = append(keys, key.(wire.Key))
+		}
+	}
+	return keys
+}
+
 func (t *Tunnel) openVisits() {
 	ctx, stop := context.WithCancel(context.Background())
 	journal, flush := flowlog.OpenJournal(ctx, flowlog.Config{Filter: t.filter, Dir: t.cfg.Dir, Restored: t.cfg.Restored, Warn: t.warn})

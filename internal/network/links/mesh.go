@@ -329,6 +329,9 @@ func (m *Mesh) Peers() []wire.Key {
 	return slices.SortedFunc(maps.Keys(m.links), wire.Key.Compare)
 }
 
+// Linked reports whether there is a link to a peer.
+func (m *Mesh) Linked(peer wire.Key) bool { return m.link(peer) != nil }
+
 // Send queues a message on the link to a peer, or drops it if there is none. It never blocks.
 // A short message that repeats the one before may arrive once more than it was sent.
 func (m *Mesh) Send(to wire.Key, body []byte) {
