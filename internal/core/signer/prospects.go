@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer/safety"
 )
 
@@ -82,7 +83,7 @@ func (b *board) mayBeProven(n *chain.Node, lying safety.Suspicion) bool {
 }
 
 // bases returns the entries that a motion might follow, adopting only what is adoptable.
-// It is never worse to follow an entry's child, unless that changes the admins or overtakes a change,
+// It is never worse to follow an entry's child, unless that changes the admins, overtakes a change, repeats a removal,
 // or is forked: passing over the child may then disprove all that is behind it at once.
 func (b *board) bases(adoptable func(*chain.Node) bool) []*chain.Node {
 	nodes, ok, bettered := []*chain.Node{b.Head}, map[wire.Hash]bool{b.Head.Hash: true}, map[wire.Hash]bool{}
@@ -94,10 +95,16 @@ func (b *board) bases(adoptable func(*chain.Node) bool) []*chain.Node {
 		}
 		nodes = append(nodes, n)
 		if !bettered[n.Header.Parent] {
-			bettered[n.Header.Parent] = !forked[n.Hash] && !b.changesAdmins(n) && !b.Overtakes(n, nil)
+			bettered[n.Header.Parent] = !forked[n.Hash] && !b.changesAdmins(n) && !b.Overtakes(n, nil) && !b.repeatsARemoval(n)
 		}
 	}
 	return lists.Filter(nodes, func(n *chain.Node) bool { return !bettered[n.Hash] && b.Extends(n, b.Lock) })
+}
+
+// repeatsARemoval reports whether an entry logs a removal a second time, as only a dishonest admin's does.
+func (b *board) repeatsARemoval(n *chain.Node) bool {
+	before := b.Parent(n).Roster
+	return slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return safety.Repeats(before, &c) })
 }
 
 // forked returns the unsaved entries whose descendants no one motion can simply follow: rivals, or a change of admins.
@@ -132,7 +139,7 @@ func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 		if g == 0 || s.rules.Behind() && !s.rules.ExtendsSeen(n) {
 			continue
 		}
-		rank := []int{0, g, s.margin(n), int(n.Header.Position)}
+		rank := []int{0, g, s.margin(n), -lists.Count(s.Adopts(n), s.repeatsARemoval), int(n.Header.Position)}
 		if n.Roster.Authority().IsAdmin(s.rules.Self) {
 			rank[0]++ // a newcomer can move only after the entry that brings it in, and until then counts as absent
 		}

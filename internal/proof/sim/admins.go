@@ -30,6 +30,8 @@ type admin struct {
 	rounds int
 	// seenAdmins is signature.seenAdmins.
 	seenAdmins uint64
+	// checkpoint is the copy of the newest log that it has seen, which it keeps only in storms with restores.
+	checkpoint checkpoint
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
 	cheat, suspect, gone bool
 }
@@ -120,6 +122,7 @@ func (a *admin) round(at *node, decide func(*signer.Session) signer.Options) sig
 	if result.Held != nil {
 		w.say("%s at %s holds back: %v", a.name, at.name, result.Held)
 	}
+	a.keepCheckpoint(l)
 	a.answered(l, result.Answers)
 	w.oracle.knew(a, l, result.Bundle)
 	w.oracle.signed(result.Bundle, a.name+" at "+at.name)

@@ -305,7 +305,8 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				precede(earlier, id, false)
 			}
 			for earlier := e.parent; e.saved && !o.accepted(earlier) && !e.Changes[i].OnlyRemoves(); earlier = earlier.parent {
-				if o.savedAndPassed(&e.Changes[i], earlier) {
+				// A device that no longer holds an entry's parent takes that for saved, though it may never have had its votes.
+				if !earlier.saved && len(earlier.voters) < earlier.Needs() && !o.adopted(earlier, e) || o.savedAndPassed(&e.Changes[i], earlier) {
 					continue
 				}
 				// An opener cannot know of the order in a chain from a later slot.
@@ -313,6 +314,11 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 			}
 		}
 	}
+}
+
+// adopted reports whether a motion lies after one entry, and no later than another, and so has lent it its votes.
+func (o *oracle) adopted(earlier, later *entry) bool {
+	return later != earlier && (later.Header.Motion() || o.adopted(earlier, later.parent))
 }
 
 // savedAndPassed reports whether an entry has passed a rejected change that was saved in a lower slot, and the log

@@ -43,9 +43,15 @@ func (o *oracle) knew(a *admin, read *chain.Ledger, b chain.Bundle) {
 	if head := read.Head(); head.Header.Format >= chain.CertificateFormat {
 		a.seenAdmins = max(a.seenAdmins, head.AdminsEntry().Position)
 	}
+	serial := a.Record.Serial
+	for _, w := range read.Withdrawals() { // a restored record learns its own later words from the device
+		if w.Admin == a.key() {
+			serial = max(serial, w.Serial)
+		}
+	}
 	o.record(b, signature{
 		seenAdmins: a.seenAdmins,
-		admin:      a.key(), byTool: true, position: read.Head().Header.Position, serial: a.Record.Serial, read: read.Withdrawals(),
+		admin:      a.key(), byTool: true, position: read.Head().Header.Position, serial: serial, read: read.Withdrawals(),
 	})
 }
 

@@ -51,6 +51,8 @@ type node struct {
 	forgot, stolen, destroyed bool
 
 	claims
+	// wasRestored is set once a storm of restores has put back its disk.
+	wasRestored bool
 }
 
 type write struct {

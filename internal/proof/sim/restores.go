@@ -103,7 +103,7 @@ func (w *world) restore(vouchers []*node) {
 		w.crashOne(n)
 		w.say("%s is restored (backup: %v)", n.name, n.backup != nil)
 		w.seen["restored vouchers"]++
-		n.durable, n.claims = &store.Memory{}, claims{contact: n.contact}
+		n.durable, n.claims, n.wasRestored = &store.Memory{}, claims{contact: n.contact}, true
 		if n.backup != nil {
 			n.durable = n.backup.Backup()
 		}
@@ -151,9 +151,31 @@ func (a *admin) attend(at *node) {
 	at.drain()
 }
 
+// A checkpoint is what a key's tool keeps of an accepted log.
+type checkpoint struct {
+	position uint64
+	export   []byte
+}
+
+func (a *admin) keepCheckpoint(l *chain.Ledger) {
+	if position := l.Head().Header.Position; a.w.Restores && position > a.checkpoint.position {
+		a.checkpoint = checkpoint{position, l.Export(false).Accepted().Encode()}
+	}
+}
+
+// returnCheckpoint hands a restored voucher the newer log that an admin has seen, as each command does.
+// Here that is the last resort, once no member holds that log, so that it hides no fault in finding one that does.
+func (a *admin) returnCheckpoint(at *node) {
+	mayHold := func(n *node) bool { return !n.up() || n.view.Position >= a.checkpoint.position }
+	if at.usable() && at.view.Restored && !slices.ContainsFunc(a.w.members(), mayHold) {
+		a.w.say("%s hands %s its copy of the log", a.name, at.name)
+		a.w.seen["checkpoints handed back"]++
+		at.take(a.checkpoint.export)
+	}
+}
+
 // followTheRunbook has every admin sit once at some member, if any voucher still waits for them.
 func (w *world) followTheRunbook() {
-	w.excuseALossToRemovedDevices(w.oracle.head().Header.Position)
 	waiting := filter(w.members(), (*node).unproven)
 	for _, n := range waiting {
 		w.say("%s warns: %s", n.name, lazy(func() string { return strings.Join(n.r.VoucherWarnings(n.clock()), "; ") }))
@@ -162,6 +184,7 @@ func (w *world) followTheRunbook() {
 		return
 	}
 	for _, a := range filter(w.admins, (*admin).present) {
+		a.returnCheckpoint(waiting[0])
 		if at := one(w, w.members(), (*node).usable); at != nil {
 			a.attend(at)
 		}
@@ -204,8 +227,8 @@ func (w *world) removeNewcomers() {
 // An excuse ends a run that has met a limit of the design.
 type excuse string
 
-// excuseALossToRemovedDevices ends the run if the admins have removed every device that still held a lost entry.
-// No roll call asks those, so the log either forks from theirs, or stops for the admins who saw it.
+// excuseALossToRemovedDevices ends a run that has forked, if every device that still held the lost entry is barred at a restored voucher.
+// No roll call asks those.
 func (w *world) excuseALossToRemovedDevices(position uint64) {
 	if !w.Restores || position == 0 {
 		return
@@ -216,7 +239,9 @@ func (w *world) excuseALossToRemovedDevices(position uint64) {
 		}
 		return n.honest() && n.view.Position >= position && w.oracle.accepted(w.oracle.entries[n.view.Head])
 	})
-	removed := func(n *node) bool { return len(w.oracle.condemned[n.key]) >= w.oracle.leastQuorum() }
+	removed := func(n *node) bool {
+		return slices.ContainsFunc(w.nodes, func(voucher *node) bool { return voucher.wasRestored && voucher.up() && voucher.view.IsBarred(n.key) })
+	}
 	if len(holders) > 0 && lists.Every(holders, removed) {
 		panic(excuse("only removed devices held an entry that restored vouchers had lost"))
 	}

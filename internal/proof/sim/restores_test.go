@@ -61,6 +61,18 @@ func eachStorm(t *testing.T, runs uint64, event string, run func(uint64, io.Writ
 	}
 }
 
+func TestSeedsWithRestoresThatOnceFailed(t *testing.T) {
+	for seed, cause := range map[uint64]string{
+		130001863: "a power cut left an accepted entry only with an admin",
+		130002993: "a restore and a power cut left one only with the admins",
+		130006146: "a restored record voted after a rejection that it had read at the device",
+	} {
+		if r := runRestores(seed, nil); r.Failure != nil {
+			t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
+		}
+	}
+}
+
 func runRestores(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	s := drawScenario(w.rng)
