@@ -2,8 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
@@ -67,6 +69,18 @@ func (r *Replica) snapshot() chain.Bundle {
 	}
 	if r.Saving() {
 		b.Records = r.unsynced.withhold(b.Records)
+		b.Tallies = r.talliesOf(b.Records, b.Tallies)
 	}
 	return b
+}
+
+// talliesOf returns the approvals of the changes in some records. A reader would take any others for damage.
+func (r *Replica) talliesOf(records []chain.Record, all []chain.Tally) []chain.Tally {
+	shown := map[wire.Hash]bool{}
+	for _, record := range records {
+		if n := r.ledger.Node(record.Entry.Header.Hash()); n != nil {
+			maps.Copy(shown, lists.Set(n.IDs))
+		}
+	}
+	return lists.Filter(all, func(t chain.Tally) bool { return shown[t.Change] })
 }
