@@ -98,6 +98,7 @@ func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
 		r.summarise(l, true)
 	} else {
 		l.unsure = true
+		r.stir(l)
 	}
 	return nil
 }
@@ -198,6 +199,7 @@ func (r *Replica) note(l *link, s summary) error {
 		r.v.repeatReports(l)
 	}
 	l.length, l.missing = s.Length, nil
+	r.stir(l)
 	for _, it := range s.Items {
 		if len(l.missing) < maxMissing && !held.has(it) && !slices.Contains([]item{abridgedItem, bulkItem, drawingItem}, it) {
 			l.missing = append(l.missing, it)

@@ -20,7 +20,7 @@ func (r *Replica) spares(l *link) bool {
 
 // awaitsSpared reports whether a congested hub has been asked, and still has time to answer.
 func (r *Replica) awaitsSpared() bool {
-	return slices.ContainsFunc(r.links, func(l *link) bool { return l.asked && !l.late && r.spares(l) })
+	return slices.ContainsFunc(r.stirring, func(l *link) bool { return l.asked && !l.late && r.spares(l) })
 }
 
 // relent ends the long wait for a hub that has fallen silent.
@@ -49,7 +49,7 @@ func (r *Replica) extendPatience(l *link) {
 }
 
 func (r *Replica) renewSparing() {
-	if r.sparing.until != 0 && !slices.ContainsFunc(r.links, r.ahead) {
+	if r.sparing.until != 0 && !slices.ContainsFunc(r.stirring, r.ahead) {
 		r.sparing = sparing{}
 	}
 }

@@ -92,6 +92,7 @@ func (r *Replica) receiveInterest(from wire.Key, payload []byte) error {
 	if l := r.link(from); l != nil {
 		was := l.theirs
 		l.theirs = interest(payload[0])
+		r.stir(l)
 		if l.unsure = l.unsure || !was.full() && r.pullsOnWaking(l); r.Waking() {
 			r.askSources()
 		}
@@ -167,6 +168,7 @@ func (r *Replica) reviewInterest() {
 		defer r.askSources() // once they have been told
 		for _, l := range r.links {
 			l.unsure = l.unsure || r.pullsOnWaking(l)
+			r.stir(l)
 		}
 	}
 	isVoucher := r.ledger.Roster().Authority().IsVoucher

@@ -14,8 +14,9 @@ type link struct {
 	peer wire.Key
 	// member records that the peer could sync when last looked at, and so has had our summary.
 	// admitted records that it was known, and needed no pass from its sponsor for that.
-	member, admitted bool
-	sponsor          wire.Key
+	// voucher records that it was one.
+	member, admitted, voucher bool
+	sponsor                   wire.Key
 	// News is pushed both ways over a link that either end follows.
 	following, followed bool
 	// deskUntil is when a follower that has brought news goes back to getting batches.
@@ -34,6 +35,8 @@ type link struct {
 
 type neighbours struct {
 	links []*link // by key, so that a simulation replays exactly
+	// stirring holds, in that order, at least the links that are not idle. A hub looks at them after each event, and has thousands more.
+	stirring []*link
 	// feed is the voucher or other member that this device follows first, or zero.
 	feed wire.Key
 	// soleFeed is set if it follows no other.
@@ -44,8 +47,24 @@ type neighbours struct {
 	pass *Pass
 }
 
-func (n *neighbours) find(peer wire.Key) (int, bool) {
-	return slices.BinarySearchFunc(n.links, peer, func(l *link, k wire.Key) int { return l.peer.Compare(k) })
+func (n *neighbours) find(peer wire.Key) (int, bool) { return findLink(n.links, peer) }
+
+func findLink(links []*link, peer wire.Key) (int, bool) {
+	return slices.BinarySearchFunc(links, peer, func(l *link, k wire.Key) int { return l.peer.Compare(k) })
+}
+
+// stir must follow whatever may keep a link from being idle.
+func (n *neighbours) stir(l *link) {
+	if i, held := findLink(n.stirring, l.peer); !held {
+		n.stirring = slices.Insert(n.stirring, i, l)
+	}
+}
+
+// idle reports whether a link has nothing to fetch, for a log of some length or any longer one.
+func (l *link) idle(mine uint64) bool { return !l.asked && !l.offer.open && !l.claims(mine) }
+
+func (n *neighbours) dropIdle(mine uint64) {
+	n.stirring = slices.DeleteFunc(n.stirring, func(l *link) bool { return l.idle(mine) })
 }
 
 // link returns nil if there is none to peer.
@@ -90,6 +109,9 @@ func (r *Replica) unlink(peer wire.Key) {
 	if i, ok := r.find(peer); ok {
 		r.links = slices.Delete(r.links, i, i+1)
 	}
+	if i, ok := findLink(r.stirring, peer); ok {
+		r.stirring = slices.Delete(r.stirring, i, i+1)
+	}
 }
 
 // reviewLinks follows a change of members.
@@ -107,11 +129,11 @@ func (r *Replica) review(links ...*link) {
 		if syncs && !l.member || known && !l.admitted {
 			gained, r.stepAt = append(gained, l), r.now.Boot
 		}
-		l.member, l.admitted = syncs, known
+		l.member, l.admitted, l.voucher = syncs, known, r.ledger.Roster().Authority().IsVoucher(l.peer)
 	}
 	follows := r.chooseFeed()
 	for _, l := range r.links {
-		if follow := l.member && follows(l.peer); follow != l.following || slices.Contains(gained, l) {
+		if follow := l.member && follows(l); follow != l.following || slices.Contains(gained, l) {
 			l.following = follow
 			r.summarise(l, true)
 		}
@@ -125,24 +147,28 @@ func (r *Replica) review(links ...*link) {
 // device follows its nearest voucher alone, so that it receives each object
 // once. Below the top tier of a large site, one device in the tier above takes
 // that voucher's place. A device with neither follows every neighbour.
-func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
+func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	ros := r.ledger.Roster()
-	members := r.members()
 	isVoucher := ros.Authority().IsVoucher
-	vouchers := lists.Filter(members, isVoucher)
-	var above []wire.Key
+	var vouchers, above []wire.Key
+	for _, l := range r.links {
+		if l.admitted && l.voucher {
+			vouchers = append(vouchers, l.peer)
+		}
+	}
 	if around := r.v.around; around != nil && around.Tier > 0 {
-		above = lists.Among(around.Above, members)
+		above = lists.Among(around.Above, r.members())
 	}
 	if r.soleFeed = len(above)+len(vouchers) > 0 && !isVoucher(r.self); r.soleFeed && len(vouchers) == 0 {
 		r.feed = above[0]
-		return func(peer wire.Key) bool { return peer == r.feed }
+		return func(l *link) bool { return l.peer == r.feed }
 	}
 	if len(vouchers) == 0 {
-		if r.feed = (wire.Key{}); len(members) > 0 {
-			r.feed = members[0]
+		r.feed = wire.Key{}
+		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.admitted }); i >= 0 {
+			r.feed = r.links[i].peer
 		}
-		return func(wire.Key) bool { return true }
+		return func(*link) bool { return true }
 	}
 	if len(vouchers) > 1 {
 		vouchers = ros.AnchorsAmong(r.self, r.answering(vouchers))
@@ -151,9 +177,9 @@ func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 		r.feed = vouchers[0]
 	}
 	if isVoucher(r.self) {
-		return isVoucher
+		return func(l *link) bool { return l.voucher }
 	}
-	return func(peer wire.Key) bool { return peer == r.feed }
+	return func(l *link) bool { return l.peer == r.feed }
 }
 
 // answering returns those of some peers that are sources and answer, or all if none does. A link outlasts its hub by 10 s or more.
@@ -177,8 +203,10 @@ type claim struct {
 	notBefore time.Duration
 }
 
-// claims is a quick test that ahead needs, since a hub makes it for thousands of links after each event.
-func (c *claim) claims(mine uint64) bool { return c.unsure || c.length > mine || len(c.missing) > 0 }
+// claims is a quick test that ahead needs.
+func (c *claim) claims(mine uint64) bool {
+	return c.unsure || c.length > mine || c.length == mine && len(c.missing) > 0
+}
 
 // fromGateway reports whether peer is the one that this device follows: its voucher, or a device that passes on that voucher's news.
 func (r *Replica) fromGateway(peer wire.Key) bool { return peer == r.feed && r.soleFeed }

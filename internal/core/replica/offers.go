@@ -63,6 +63,7 @@ func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
 		r.unlinked[peer] = o
 	case l != nil && !l.offer.open && l.offer.list != list:
 		l.offer = o
+		r.stir(l)
 		if !l.bulk.open {
 			l.bulk = o
 		}
@@ -73,7 +74,7 @@ func (r *Replica) noteOffer(peer wire.Key, list wire.Hash) {
 // takeOffers asks for the lists whose turn has come.
 func (r *Replica) takeOffers() {
 	r.reviewDraw()
-	for _, l := range r.links {
+	for _, l := range r.stirring {
 		if !l.offer.open || !r.near(l.peer) && !r.mayCrossUplink(l.peer, l.offer) {
 			continue
 		}

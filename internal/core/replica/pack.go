@@ -197,6 +197,7 @@ func (r *Replica) askForWhole(from wire.Key, kind Kind) {
 		r.drawn = nil
 	}
 	l.offer, l.drawnUntil, l.unsure = offer{}, 0, true
+	r.stir(l)
 	r.send(l.peer, Frame(KindUnread, nil))
 	r.summarise(l, true)
 }

@@ -73,6 +73,7 @@ func (r *Replica) pull(peer wire.Key) {
 	if l := r.link(peer); l != nil && (!l.asked || !l.late) {
 		if !r.ahead(l) {
 			l.unsure, l.notBefore = true, r.now.Boot+grace
+			r.stir(l)
 		}
 	} else if r.hint == (wire.Key{}) {
 		r.hint, r.hintAt = peer, r.now.Boot+grace
@@ -83,6 +84,7 @@ func (r *Replica) pull(peer wire.Key) {
 // that no number of strangers delays a member's news.
 func (r *Replica) fetch() {
 	r.fetchAt = Never
+	r.dropIdle(r.length())
 	r.takeOffers()
 	r.renewSparing()
 	r.fetchFrom(true)
@@ -104,7 +106,11 @@ func (r *Replica) due(at time.Duration) bool {
 func (r *Replica) fetchFrom(members bool) {
 	var news, old *link
 	backfill, mine := members && r.ledger.Wants(), r.length()
-	for _, l := range r.links {
+	links := r.stirring
+	if backfill {
+		links = r.links
+	}
+	for _, l := range links {
 		if l.member != members {
 			continue
 		}
@@ -150,6 +156,7 @@ func (r *Replica) fetchFrom(members bool) {
 
 func (r *Replica) ask(l *link, budget int) {
 	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
+	r.stir(l)
 	if r.spares(l) {
 		r.extendPatience(l)
 	}

@@ -162,6 +162,7 @@ func (r *Replica) receivePush(from wire.Key, m push) error {
 	r.spread(from, news, pushed)
 	if l := r.link(from); l != nil {
 		l.length = m.Length
+		r.stir(l)
 		l.unsure = l.unsure || errors.Is(err, chain.ErrMissing)
 	}
 	return err

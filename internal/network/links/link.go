@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,8 +39,10 @@ type link struct {
 	// awaitRoom is the Mesh's.
 	awaitRoom func(ctx context.Context, to wire.Key, bytes int) bool
 
-	mu      sync.Mutex
-	backlog []byte
+	mu sync.Mutex
+	// backlog holds each message's length and then its body, which other links may share. size is their bytes.
+	backlog net.Buffers
+	size    int
 	writing bool
 }
 
@@ -49,43 +50,48 @@ type link struct {
 func (l *link) send(body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.backlog)+len(body) > maxBacklog {
+	if l.size+len(body) > maxBacklog {
 		go l.close("too slow")
 		return
 	}
-	l.backlog = append(binary.AppendUvarint(l.backlog, uint64(len(body))), body...)
+	length := binary.AppendUvarint(nil, uint64(len(body)))
+	l.backlog, l.size = append(l.backlog, length, body), l.size+len(length)+len(body)
 	if !l.writing {
 		l.writing = true
 		go l.write()
 	}
 }
 
+// write copies nothing until there is room for it, since a hub may have the same entry waiting on thousands of links.
 func (l *link) write() {
-	for {
-		l.mu.Lock()
-		data := l.backlog
-		l.backlog, l.writing = nil, len(data) > 0
-		l.mu.Unlock()
-		if len(data) == 0 {
+	for size := l.nextSize(); size > 0; size = l.nextSize() {
+		if !l.awaitRoom(l.conn.Context(), l.peer, size) {
 			return
 		}
-		if err := l.writePaced(data); err != nil {
+		if _, err := l.out.Write(l.take(size)); err != nil {
 			l.close("write failed")
 			return
 		}
 	}
 }
 
-func (l *link) writePaced(data []byte) error {
-	for part := range slices.Chunk(data, pacedBytes) {
-		if !l.awaitRoom(l.conn.Context(), l.peer, len(part)) {
-			return net.ErrClosed
-		}
-		if _, err := l.out.Write(part); err != nil {
-			return err
-		}
+// nextSize is that of the next write. At 0 the writing has ended.
+func (l *link) nextSize() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.writing = l.size > 0; !l.writing {
+		l.backlog = nil
 	}
-	return nil
+	return min(l.size, pacedBytes)
+}
+
+func (l *link) take(size int) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	part := make([]byte, size)
+	_, _ = l.backlog.Read(part) // it holds that much
+	l.size -= size
+	return part
 }
 
 // read delivers messages until the link fails. Before each it asks throttle for

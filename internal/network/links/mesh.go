@@ -332,7 +332,7 @@ func (m *Mesh) Peers() []wire.Key {
 // Linked reports whether there is a link to a peer.
 func (m *Mesh) Linked(peer wire.Key) bool { return m.link(peer) != nil }
 
-// Send queues a message on the link to a peer, or drops it if there is none. It never blocks.
+// Send queues a message on the link to a peer, or drops it if there is none. It never blocks, and body must not change.
 // A short message that repeats the one before may arrive once more than it was sent.
 func (m *Mesh) Send(to wire.Key, body []byte) {
 	if l := m.link(to); l != nil {
