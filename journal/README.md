@@ -118,6 +118,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [roaming-phones](roaming-phones.md) | How does one scanned code work on the clinic's Wi-Fi and on mobile data, and resolve names? |
 | [phones-and-gateways](phones-and-gateways.md) | How does a phone whose settings nobody can change find its gateway, and then a new one? |
 | [standby-gateway](standby-gateway.md) | How do a LAN, two gateways and every remote member agree on who carries a subnet, with no server? |
+| [forward-secrecy](forward-secrecy.md) | What would it cost to keep recorded control datagrams from a later thief? |
 | [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
 | [extra-handshakes](extra-handshakes.md) | Why did busy machines make handshakes that nobody needed? |
 | [crashes-under-overload](crashes-under-overload.md) | Why did one daemon in a thousand end, and only on a starved machine? |

@@ -8,4 +8,7 @@
 - **Rejected.** Deleting the keys at a withdrawal could destroy the only copy of a restored one.
 - **Cost.** One more file, rewritten when the pair's phones change. If a few phones move with the machine, they need new settings.
 - **What is left,** for those phones. The machine itself keeps the keys, and `phone backup` writes them all. If it was withdrawn under an earlier release, or has lost that file, nothing says whose they are.
+- **Failed attempt,** at that. [A machine passed on no key that lacked a note](../../experiments/pairs/withhold-unnoted-keys.patch), and noted each key as its partner gave it. That ends the passing on, but two tests then showed a pair keeping its own phones' key from its other half, so that those phones would stop at a takeover.
+  `phone restore` could write the note too. That would not help a machine which has lost the file and stayed at its clinic, or which had the key before there were notes. It holds the same keys and no note, as the reused one does.
+  A phone that dials the key would settle it, but a phone may be off, and never dials an idle standby. The leak gives a key to another of the organisation's own gateways, and the cure stops care, so the leak stays until `edit --via` records the keys.
 - **Tests.** `keys_test.go` and `custody_test.go` in `internal/device/gateway/pair`.

@@ -8,6 +8,6 @@ This is fixed for secrets and visits, and open for the rest.
 - **Fix.** From format 6 on, those two questions name a key that is only in the asker's memory, and the answer is sealed to it with NaCl's anonymous box (`base/reply`). A device gives no bare secret off a link. The sixth release refuses unknown fields, so this waits for the switch.
 - **Cost.** 34 bytes in the question and 48 in the answer, and three X25519 operations for each. A device that has not heard of the switch gets the secret only over a link, or after it has fetched the log.
 - **Rejected: secrets only over links.** It needs no new field, but a device that sees a newer secret in a tunnel's handshake may have no link that has it.
-- **Not tried: a session key for all datagrams.** The first datagram of a pair cannot have one. A device that has just started from its disk must open an order in the first datagram that it gets, and a thief has that same disk. Later datagrams could, at the price of a handshake for each of a hub's callers, which is the cost that a hub's start can least bear.
+- **Built, and left out: short-lived keys for the other datagrams.** [That](../forward-secrecy.md) hid look-ups, records, leases and reports, and delayed no order. But it added 18% to the bytes of a hub's start. Orders and checks cannot be hidden: a device that has just started must open them with only its disk, and a thief has that same disk.
 - **Not tried: the boxes in the log.** An admin's tool encrypts each secret to five vouchers' lasting keys, perhaps days before they open it, and with no way to ask them for another. An old secret opens no recorded tunnel, since each has its own ephemeral keys too.
 - **Test.** `TestARecordingOfDatagramsGivesNoSecret` in `core/secret`, `TestADeviceTellsOnlyOfARemovedKeysVisits` in `daemon`, and the simulator's check `secret-kept`.
