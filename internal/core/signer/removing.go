@@ -12,13 +12,15 @@ import (
 )
 
 // CutsOff returns the devices that an item would cut off and that are not barred yet.
-// The keys that a switch of format bars are those of devices that were removed long ago.
 func (i Item) CutsOff(l *chain.Ledger) []wire.Key {
-	c := i.Change()
-	return lists.Filter(c.Remove, func(key wire.Key) bool {
-		_, member := l.Roster().Member(key)
-		return !l.Barred(key) && (member || c.Format == 0)
-	})
+	return lists.Filter(i.Change().Remove, i.WouldCutOff(l))
+}
+
+// WouldCutOff is the test by which CutsOff picks from the keys that an item removes. With it, a caller need not judge all of a long order.
+// The keys that a switch of format bars are those of devices that were removed long ago.
+func (i Item) WouldCutOff(l *chain.Ledger) func(wire.Key) bool {
+	switches := i.Change().Format != 0
+	return func(key wire.Key) bool { return !l.Barred(key) && (!switches || l.Roster().Has(key)) }
 }
 
 // Asking reports whether the other admins are asked to join the owner's signature against a key:

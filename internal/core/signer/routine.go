@@ -32,7 +32,9 @@ func (s *Session) RoutineRemovals() (covered []Item, exceptions []Exception) {
 }
 
 // Urgent reports whether an item would cut off a device that still has its access. Every tool shows and signs those first.
-func (i Item) Urgent(l *chain.Ledger) bool { return len(i.CutsOff(l)) > 0 }
+func (i Item) Urgent(l *chain.Ledger) bool {
+	return slices.ContainsFunc(i.Change().Remove, i.WouldCutOff(l))
+}
 
 // routine judges the items that are asked about. It takes each of the others to be approved in its turn.
 func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []Exception) {

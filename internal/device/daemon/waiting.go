@@ -187,22 +187,23 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		proposed[report.Claim.Device] = false
 	}
 	for _, item := range items {
-		keys := item.CutsOff(l)
+		keys, cutsOff := item.Change().Remove, item.WouldCutOff(l)
+		first := slices.IndexFunc(keys, cutsOff)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {
-		case item.Stage == signer.Saved, item.NeedsNoAdmin(l) && len(keys) == 0:
-		case item.Order != nil && !item.Order.Complete && lists.Every(item.Change().Remove, l.Barred): // the survey is older than the order, and comes again
-		case len(keys) == 0:
+		case item.Stage == signer.Saved, item.NeedsNoAdmin(l) && first < 0:
+		case item.Order != nil && !item.Order.Complete && lists.Every(keys, l.Barred): // the survey is older than the order, and comes again
+		case first < 0:
 			rest = append(rest, m)
 		default: // a theft is news, though a planned change that waits would remove the device too
 			m.Name, m.Urgent = "cut-off/"+item.ID, true // what is left to do once the order is complete is another matter
-			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
+			m.Event.Device, m.Event.Key = l.Roster().Label(keys[first]), keys[first]
 			if item.NeedsNoAdmin(l) {
 				m.Patience = agentPatience
 			}
 			removals = append(removals, m)
 			for _, key := range keys {
-				if _, reported := proposed[key]; reported {
+				if _, reported := proposed[key]; reported && cutsOff(key) {
 					proposed[key] = true
 				}
 			}

@@ -85,3 +85,26 @@ func TestARemovalThatTheAgentsDoNotFinishIsPosted(t *testing.T) {
 		t.Errorf("it posts %v at once, and %v after %v", early, late, wait)
 	}
 }
+
+// The replica stands still for this after every write, and one admin can make an order as long as a message.
+func TestAMatterCostsNoMoreForALongOrder(t *testing.T) {
+	cost := func(length int) float64 {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+		keys, l := make([]wire.Key, length), org.Ledger()
+		for i := range keys {
+			keys[i] = wire.Key{1, byte(i >> 8), byte(i)}
+		}
+		if _, err := l.Add(chain.Bundle{Orders: []chain.Order{org.Order(keys, org.Admins[0])}}); err != nil {
+			t.Fatal(err)
+		}
+		items := signer.Survey(l).Waiting
+		return testing.AllocsPerRun(3, func() {
+			if m := waitingMatters(l, items, nil); len(m) != 1 || !m[0].Urgent || m[0].Event.Key != keys[0] {
+				t.Errorf("the matters are %+v", m)
+			}
+		})
+	}
+	if short, long := cost(20), cost(5000); long > short+2 {
+		t.Errorf("it allocates %v times for 20 keys, and %v for 5,000", short, long)
+	}
+}
