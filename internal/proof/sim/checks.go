@@ -305,8 +305,7 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				precede(earlier, id, false)
 			}
 			for earlier := e.parent; e.saved && !o.accepted(earlier) && !e.Changes[i].OnlyRemoves(); earlier = earlier.parent {
-				// A device that no longer holds an entry's parent takes that for saved, though it may never have had its votes.
-				if !earlier.saved && len(earlier.voters) < earlier.Needs() && !o.adopted(earlier, e) || o.savedAndPassed(&e.Changes[i], earlier) {
+				if neverHadItsVotes(earlier, e) || o.savedAndPassed(&e.Changes[i], earlier) {
 					continue
 				}
 				// An opener cannot know of the order in a chain from a later slot.
@@ -316,9 +315,15 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 	}
 }
 
-// adopted reports whether a motion lies after one entry, and no later than another, and so has lent it its votes.
-func (o *oracle) adopted(earlier, later *entry) bool {
-	return later != earlier && (later.Header.Motion() || o.adopted(earlier, later.parent))
+// neverHadItsVotes reports whether an entry's ancestor had no quorum, of its own or from a motion between them.
+// A device that no longer holds that ancestor takes it for saved all the same.
+func neverHadItsVotes(ancestor, e *entry) bool {
+	for ; e != ancestor; e = e.parent {
+		if e.Header.Motion() {
+			return false
+		}
+	}
+	return !ancestor.saved && len(ancestor.voters) < ancestor.Needs()
 }
 
 // savedAndPassed reports whether an entry has passed a rejected change that was saved in a lower slot, and the log
@@ -362,7 +367,12 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 }
 
 // outlivesItsDisk reports whether a change is owed even if the only disk that shows it saved is gone.
-// That rests on honest denials, and voters who all take a change back ask for none.
+// That rests on honest denials, and voters who all take a change back ask for none. Nor can an entry be saved behind one that was not.
 func (o *oracle) outlivesItsDisk(e *entry, c *roster.Change) bool {
+	for earlier := e.parent; !o.accepted(earlier); earlier = earlier.parent {
+		if neverHadItsVotes(earlier, e) {
+			return false
+		}
+	}
 	return !o.suspects() && !o.passedByWithdrawal(e, c)
 }

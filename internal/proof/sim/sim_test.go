@@ -178,6 +178,7 @@ func TestSeedsThatOnceReordered(t *testing.T) {
 		7109444:          "the same happened, and the rejecter's own vote was out of sight",
 		7112996:          "new admins denied a removal that the old ones had saved",
 		7116260:          "an opener carried the later of two proposals of a removal",
+		1130025784:       "only a liar held the votes on an entry whose parent never had its own",
 		1130002024:       "an entry that never had its votes counted as saved ahead of its child",
 		130011132:        "a reseat adopted a cheat's entry that repeated a removal",
 		Landing + 146733: "a tool saved a rejected change with a vote that it had seen withdrawn",
