@@ -84,12 +84,12 @@ func (m *Mux) receive(data []byte, segment int, tos packet.TOS, from route.Hop, 
 	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
 	case pkt.IsRemoval():
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
-		if pkt.Type == packet.Tunnel && !pkt.Arrived() {
-			m.counts.toRelay.Add(uint64(len(data)))
-		}
 		m.receiveRemoval(pkt, data, from)
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
+		if pkt.Type == packet.Tunnel && !pkt.Arrived() {
+			m.counts.toRelay.Add(uint64(len(data)))
+		}
 		if sealed := pkt.Type == packet.Sealed && pkt.Arrived(); !sealed || !m.openAside(&pkt, data, from) && m.open(&pkt, from) {
 			m.take(pkt, from)
 		}
