@@ -70,6 +70,9 @@ func (n *Node) SetLinks(now time.Duration, l Links) {
 	if !slices.Equal(l.Sources, was.Sources) || !slices.Equal(l.Awaited, was.Awaited) || l.Border != was.Border {
 		ev.Review(0)
 	}
+	if l.Ration > 0 && was.Ration == 0 {
+		ev.Logger.Warn("relayed traffic has filled this hub's uplink, so the members that send most are being slowed", "bytes_a_second", l.Ration)
+	}
 	ev.Links, ev.Silent = l, lists.Set(l.Silent)
 	ev.Dir.SetLinks(l)
 	udpOnly := n.budgets.Update()
