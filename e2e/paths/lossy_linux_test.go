@@ -35,8 +35,8 @@ func lossyLine(lost *atomic.Int64) rig.Line {
 	}}
 }
 
-// trickle sends up to 4 Mbit/s until the test ends, and checks what arrives. It returns a count of the segments that TCP has sent twice.
-func trickle(t *testing.T, from, to *ns.Host, address string) (retransmitted func() int64) {
+// trickle sends up to 4 Mbit/s until the test ends, and checks what arrives. It returns a reader of the sender's TCP state.
+func trickle(t *testing.T, from, to *ns.Host, address string) (state func() *unix.TCPInfo) {
 	l, err := ns.Inside(to, func() (net.Listener, error) { return net.Listen("tcp4", ":104") })
 	if err != nil {
 		t.Fatal(err)
@@ -68,18 +68,19 @@ func trickle(t *testing.T, from, to *ns.Host, address string) (retransmitted fun
 			}
 		}
 	}()
-	return func() (count int64) {
+	return func() (info *unix.TCPInfo) {
 		raw, _ := source.(*net.TCPConn).SyscallConn() // it is open
 		_ = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			if err != nil {
+			if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil {
 				t.Fatal(err)
 			}
-			count = int64(info.Total_retrans)
 		})
-		return count
+		return info
 	}
 }
+
+// tcpTimedOut is Linux's TCP_CA_Loss.
+const tcpTimedOut = 4
 
 func TestKernelAScannersLossesAreRepairedThroughARelay(t *testing.T) {
 	t.Parallel()
@@ -95,9 +96,15 @@ func TestKernelAScannersLossesAreRepairedThroughARelay(t *testing.T) {
 	m.Change("rules", "add", "clinic", "192.168.7.0/24 -> any tcp/104", "any -> any icmp")
 	rig.KernelRoute(t, clinic, archive, "relayed by gateway")
 
-	retransmitted := trickle(t, scanner, archive.Host, archive.Addr)
+	state := trickle(t, scanner, archive.Host, archive.Addr)
+	var lostBefore, seenBefore int64
 	ns.Eventually(t, "TCP to be spared most losses", func() error {
-		if lost, seen := lost.Load(), retransmitted(); lost < 30 || 2*seen > lost {
+		// After a timeout TCP sends its whole window again, lost or not. So the losses must all come with no timeout among them.
+		info := state()
+		if info.Ca_state == tcpTimedOut {
+			lostBefore, seenBefore = lost.Load(), int64(info.Total_retrans)
+		}
+		if lost, seen := lost.Load()-lostBefore, int64(info.Total_retrans)-seenBefore; lost < 30 || 2*seen > lost {
 			return fmt.Errorf("it has seen %d of %d", seen, lost)
 		}
 		return nil
@@ -120,9 +127,9 @@ func TestKernelThePreviousReleaseSeesNoRepairs(t *testing.T) {
 			ends := []*ns.Device{lossyLine(&lost).Site(t, m).Join("laptop"), m.Gateway}
 			ends[upgraded].Upgrade(current)
 			rig.KernelRoute(t, ends[0], ends[1], "direct")
-			retransmitted := trickle(t, ends[0].Host, ends[1].Host, ends[1].Addr)
+			state := trickle(t, ends[0].Host, ends[1].Host, ends[1].Addr)
 			ns.Eventually(t, "TCP to repair the losses by itself", func() error {
-				if lost, seen := lost.Load(), retransmitted(); lost < 6 || seen < 6 {
+				if lost, seen := lost.Load(), state().Total_retrans; lost < 6 || seen < 6 {
 					return fmt.Errorf("it has seen %d of %d", seen, lost)
 				}
 				return nil
