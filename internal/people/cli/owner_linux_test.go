@@ -61,6 +61,7 @@ func (u user) found() *os.Process {
 	u.run("keygen admin1 --name admin1 --no-passphrase", "")
 	u.run("init --admin admin1.pub --name gateway --network clinic --endpoint 127.0.0.1:1", "")
 	up := u.command(u.t.Context(), "up --userspace --listen 127.0.0.1:0")
+	up.Stderr = u.t.Output()
 	if err := up.Start(); err != nil {
 		u.t.Fatal(err)
 	}
@@ -69,12 +70,13 @@ func (u user) found() *os.Process {
 		// The socket's file is there a moment before the daemon listens on it.
 		if client, err := api.Dial(filepath.Join(u.dir, "state")); err == nil {
 			if _, err := client.Status(u.t.Context()); err == nil {
-				break
+				return up.Process
 			}
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	return up.Process
+	u.t.Fatal("the daemon did not start")
+	return nil
 }
 
 func TestOnlyTheOwnerReachesADevice(t *testing.T) {

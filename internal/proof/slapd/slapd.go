@@ -200,11 +200,3 @@ func (s *Server) Delete(uid string) {
 	s.tb.Helper()
 	s.Change(func(conn *ldap.Conn) error { return conn.Del(ldap.NewDelRequest(DN(uid), nil)) })
 }
-
-// Set replaces one of a Person's attributes.
-func (s *Server) Set(uid, attribute, value string) {
-	s.tb.Helper()
-	request := ldap.NewModifyRequest(DN(uid), nil)
-	request.Replace(attribute, []string{value})
-	s.Change(func(conn *ldap.Conn) error { return conn.Modify(request) })
-}
