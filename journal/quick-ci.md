@@ -130,3 +130,32 @@ One had failed so before, on an overloaded machine. They now run after the other
 
 That run took 34 min 29 s from an empty cache. It also failed a test of two browsers, whose taps are about a second apart. Within one second they sign the same record, and the desk rightly takes the later copy for a repeat.
 With the first tap at the start of a second, 1 of 4 runs failed so. The second browser now waits for another second, and 12 of 12 passed.
+
+## A command for a newcomer
+
+The README's `go test -timeout 1h ./...` had finished 11 of 129 packages after 30 minutes on four cores, and one of its tests downloads a tool. The aim was five minutes, which is 1,200 s of processor time, with only Go.
+
+These figures are from four cores of a machine with a load of 50 to 100, as an unprivileged user with only `go` on the path, no git history and an empty build cache. The modules were already downloaded. Each is one run.
+
+| command | processor time | by the clock |
+|---|---|---|
+| `go build` of the two programs | 377 s | 1 min 49 s |
+| then `go test -short -run '^$' ./...`, which compiles, vets and links 132 test programs, and runs no test | 597 s more | 2 min 38 s more |
+| `go test -short ./cmd/qmesh ./internal/core/...`, with 9 more tests marked as long | 893 s | 4 min 15 s |
+| the same with 19 marked, **chosen** | 765 s | 3 min 45 s |
+
+`go test -short ./...` was the first choice, and lost: four fifths of the time are gone before any test runs. Marking tests cannot help with that. So the command names its packages.
+`internal/core` has the log and the gate. `cmd/qmesh` had no test, and now runs the demo's twelve daemons from its own test program, which saves a second link and needs no shell.
+
+`.ci/run` runs that command in the place of the step `known`. The marked tests still run in `pure`, which has no `-short`.
+The last two Python scripts of `e2e/known` became Go tests of 14 s each. One of them had needed up to three tries, since an order only usually outruns its entry. The Go test hands the orders over as text, so it shows the bug every time.
+
+## Four tests that each failed once
+
+Their output had been lost, so each was run beside busy loops or with its processes stopped.
+
+| test | what was tried | result |
+|---|---|---|
+| a scanner's losses | 16 runs beside up to eight busy loops a core all passed, and so did 21 with the receiver stopped for up to 3 s. With the emulated line stopped for up to 0.5 s at a time, 1 of 4 failed: "it has seen 183 of 365" | The test was wrong. After a timeout TCP sends about 90 segments again, lost or not, and it takes 14 s of repaired losses to make up for that. The test now starts its counts again at a timeout, with the same limits. It then passed 36 of 36 runs with a stopped line, half of them with the longer stops, and failed 3 of 3 with repair taken out. Neither form notices if the receiver holds nothing back behind a gap |
+| the two with very long orders | a profile beside busy loops | [A likely cause](bugs/status-holds-a-daemon-up-over-long-orders.md) in the product is fixed. They still need 70 and 150 s of processor time |
+| a paused daemon | 160 runs, 40 at once, beside six busy loops a core | None failed, and the cause is unknown. Its set-up went on in silence if the daemon had not started in 30 s. It now says so, with the daemon's output |
