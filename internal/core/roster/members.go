@@ -88,6 +88,15 @@ func (r *Roster) Member(key wire.Key) (*Member, bool) {
 	return m, true
 }
 
+// Peek is Member for a caller that asks once about each of thousands. The roster does not keep what it decodes.
+func (r *Roster) Peek(key wire.Key) (*Member, bool) {
+	c, ok := r.sets[memberSet].Get(key[:])
+	if !ok {
+		return nil, false
+	}
+	return decodeMember(c.Record), true
+}
+
 // ByAddr finds a member by overlay address.
 func (r *Roster) ByAddr(addr netip.Addr) (*Member, bool) {
 	if !addr.Is4() {
@@ -240,8 +249,8 @@ func (r *Roster) Changed(old *Roster) iter.Seq[wire.Key] {
 
 // Name returns the name that a device has, or had until its removal. It is empty if none is known.
 func (r *Roster) Name(key wire.Key) string {
-	if c, ok := r.sets[memberSet].Get(key[:]); ok {
-		return decodeMember(c.Record).Name
+	if m, ok := r.Peek(key); ok {
+		return m.Name
 	}
 	gone, _ := r.Removed(key)
 	return gone.Name

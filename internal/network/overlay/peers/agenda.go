@@ -83,8 +83,9 @@ func (t *Table) Tend(tend func(*Peer), isCaller func(*Peer) bool) {
 		p := a.awake[i]
 		if i < due {
 			p.restsUntil = t.ev.Soonest(func() { tend(p) })
-			untimed := p.Unanswered() && p.RTT == 0 // its timeout moves with every other caller's answer
-			p.resting = isCaller(p) && !untimed
+			// The timeout of one that has never answered moves with every other's answer. A late hub of a large mesh has thousands such.
+			untimed := p.Unanswered() && p.RTT == 0
+			p.resting = isCaller(p) && (!untimed || t.ev.InLargeMesh())
 		}
 		if !p.resting {
 			a.awake[kept], kept = p, kept+1

@@ -80,7 +80,7 @@ func (t *Table) insert(key wire.Key, invited bool) *Peer {
 	if p := t.Find(key); p != nil {
 		return p
 	}
-	member, known := v.Member(key)
+	member, known := v.Roster.Peek(key)
 	if key == t.ev.Key || known && member.Phone() {
 		return nil
 	}
