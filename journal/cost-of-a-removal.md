@@ -1,0 +1,45 @@
+# What a removal costs a daemon
+
+## The problem
+
+Among [100,000 daemons](where-the-time-goes.md), an ordinary one used about 33 ms of processor in the 5 s between two removals. With 61 daemons on a core, that filled the slower machines, and their devices were the last to bar. Most of the last were gateways.
+
+`experiments/hub-work/removal-cost.yaml` has a log of 100,000 members and 150 sealers, with 257 daemons. I profiled every one through twelve removals. The figures include the idle time between removals, and the profiler, which made a third of the garbage.
+
+## Gateways did work for the whole membership
+
+| work | before | now |
+|---|---|---|
+| A minute after its start, and every half hour, a gateway decoded all the members to find its own. | 160 ms | 32 ms. It decodes only records that mention its site or its key. A listed hub still reads all. |
+| Each minute it asked the tunnel about every member's last packet. | 20 ms | The tunnel lists those that it has heard. |
+| After each entry it read the last 64 from the disk, in case one named a leaver. | 4.8 ms a removal | The ledger remembers the answer for each. |
+| After each entry it listed all the sites again. | 2.5 MB a removal, among 1,400 sites | It does so only if a home, a voucher or a pair has changed. |
+| For each order, any device looked up all the vouchers, in case one was barred. | 0.4 ms, with 150 vouchers | It looks up the newly barred keys. |
+
+| processor for each removal, one run each | before | after |
+|---|---|---|
+| a gateway that seals | 67 ms | 46 ms |
+| a laptop | 24 ms | 22 ms |
+| a lone device | 18.5 ms | 17.5 ms |
+
+## A laptop has no large part to cut
+
+The laptop's gain is within the noise, and the next run of 100,000 still measured 30 ms. An idle one there uses 8 to 13 ms in the same 5 s. This is where a laptop's 24 ms went:
+
+| part | share |
+|---|---|
+| signatures: a seal of 79, the admins' votes and the order | 25% |
+| the collector, and allocating | 24% |
+| waking and scheduling | 11% |
+| the network, with the lab's emulation | about 12% |
+| the disk | 5% |
+| the survey of what waits for admins | 4% |
+
+The signatures' 6 ms is the limit with this library and this seal, so a laptop is at three to four times its limit.
+
+| option | why it was not built |
+|---|---|
+| a verifier with vector instructions and tables for the sealers' keys | It might save 3 ms. It would replace the code on which every promise rests, and make the binary larger. |
+| a smaller seal | [It risks every lease in a storm](ten-times.md). |
+| collecting half as often | It would save about 2 ms, and cost 4 MiB of an idle laptop's 25. Only the userspace mode, which the lab uses, collects this often. |
+| verifying entries on a thread of low priority | That thread holds the replica's lock, for which an incomplete order's signatures wait. Within one daemon, a complete order [already waits for no such work](bugs/the-reader-of-removals-waits-for-the-node.md). Between daemons it would help only where they share cores. |
