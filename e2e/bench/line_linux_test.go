@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival, /again and /narrow. "+
+	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival, /again, /narrow and /known. "+
 		"LOSS is a percentage each way: 1 for single packets, 1x5 for runs that average five, or 1x20ms for outages that long")
 	lineRounds = flag.Int("line.rounds", 3, "how often each program crosses each line")
 	lineTrace  = flag.Bool("line.trace", false, "print the sender's TCP state for each second")
@@ -34,6 +34,7 @@ const studySize = 24 << 20
 // TestLine is a benchmark, whose cases run side by side. Each times the first byte on a new tunnel, and then an upload of 24 MiB,
 // beside a call. With rival, a flow outside the mesh has a start of 15 s. With again, the study is timed on its second upload.
 // With narrow, the line drops full packets from 8 s on, and says nothing of that.
+// With known, the first byte and the upload go to the gateway, whose address the sender already has.
 //
 //	go test ./e2e/bench -run Line -v -parallel 12 -line '20/600/1 20/600/1x5' -line.limit 10m -tun.peer nebula=nebula:/usr/bin/nebula
 func TestLine(t *testing.T) {
@@ -63,7 +64,7 @@ type crossing struct {
 	carried       atomic.Int64
 }
 
-var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again|narrow))*)$`)
+var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again|narrow|known))*)$`)
 
 func newCrossing(t *testing.T, name string, round int) *crossing {
 	part := linePattern.FindStringSubmatch(name)
@@ -131,7 +132,11 @@ func (c *crossing) measure(t *testing.T, peer string) {
 	f := newFleet(t, peer, plan{size: 3, relayed: c.has("relay"), plug: c.plug, cores: func(int) []int { return cores }})
 	time.Sleep(8 * time.Second) // for addresses to spread
 	began := time.Now()
-	source, sink := c.connect(t, f.hosts[2], f.hosts[1], f.addrs[1])
+	peerHost := 1
+	if c.has("known") {
+		peerHost = 0
+	}
+	source, sink := c.connect(t, f.hosts[2], f.hosts[peerHost], f.addrs[peerHost])
 	firstByte := time.Since(began)
 	f.hosts[1].Echo(":5202")
 	c.lossy.Store(true)

@@ -17,9 +17,9 @@ import (
 )
 
 var (
-	tunRows = flag.String("tun.rows", "veth/1/cubic1 veth/1/udp1 veth/1/udp3 veth/2/idle0 veth/2/cubic1 veth/4/cubic1 veth/4/bbr1 veth/4/cubic4 "+
+	tunRows = flag.String("tun.rows", "veth/1/cubic1 veth/1/requests1 veth/1/udp1 veth/1/udp3 veth/2/idle0 veth/3/cubic1 veth/3/cubic4 veth/4/cubic1 veth/4/bbr1 veth/4/cubic4 "+
 		"wire/2/cubic1 wire/4/cubic4 nogro/1/cubic1",
-		"the `ROWS` to measure, each as LINK/CORES/LOAD. LINK is veth, wire or nogro, and CORES are for each end. LOAD is cubic, bbr, udp or idle, and a number of flows")
+		"the `ROWS` to measure, each as LINK/CORES/LOAD. LINK is veth, wire or nogro, and CORES are for each end. LOAD is cubic, bbr, udp, requests or idle, and a number of flows")
 	tunPeriod = flag.Duration("tun.period", 300*time.Millisecond, "how long each load is timed in a round")
 )
 
@@ -45,7 +45,7 @@ type row struct {
 
 func parseRows(b *testing.B) (rows []row) {
 	for _, name := range strings.Fields(*tunRows) {
-		part := regexp.MustCompile(`^(\w+)/([1-9])/(cubic|bbr|udp|idle)(\d+)$`).FindStringSubmatch(name)
+		part := regexp.MustCompile(`^(\w+)/([1-9])/(cubic|bbr|udp|requests|idle)(\d+)$`).FindStringSubmatch(name)
 		if part == nil || offloads[part[1]] == "" {
 			b.Fatalf("cannot read the row %q", name)
 		}

@@ -26,9 +26,9 @@ import (
 
 const loadPort = 5201
 
-// A load is what the client sends: TCP streams with a congestion control, flows of 64-byte datagrams, or nothing.
+// A load is what the client sends: TCP streams with a congestion control, flows of 64-byte datagrams, requests, or nothing.
 type load struct {
-	kind  string // cubic, bbr, udp or idle
+	kind  string // cubic, bbr, udp, requests or idle
 	flows int
 }
 
@@ -41,7 +41,7 @@ type trial struct {
 	spare []int
 }
 
-// A result is Mbit/s and CPU seconds a GB, or else thousands of packets a second and CPU µs a packet.
+// A result is Mbit/s and CPU seconds a GB, or else thousands of packets or replies a second and CPU µs for each.
 type result struct {
 	rate, cost, mib float64
 	pings           []float64
@@ -52,7 +52,7 @@ type traffic struct {
 	*trial
 	threads sync.WaitGroup
 	ended   atomic.Bool
-	// arrived counts bytes or datagrams.
+	// arrived counts bytes, datagrams or replies.
 	arrived atomic.Int64
 	// streams are blocking sockets, which Go's poller does not watch.
 	streams []int
@@ -67,6 +67,9 @@ func (t *trial) measure(l load, period time.Duration) (r result) {
 	case "idle":
 	case "udp":
 		f.startDatagrams(l.flows)
+		toRate, toCost = 1e-3, 1e6
+	case "requests":
+		f.startRequests(l.flows)
 		toRate, toCost = 1e-3, 1e6
 	default:
 		f.startStreams(l.kind, l.flows)
@@ -146,7 +149,8 @@ func useCongestion(name string) func(_, _ string, raw syscall.RawConn) error {
 	}
 }
 
-func (f *traffic) startStreams(congestion string, n int) {
+// connect adds the two ends of each of n connections to the streams.
+func (f *traffic) connect(congestion string, n int) {
 	listener, err := ns.Inside(f.hosts[0], func() (*net.TCPListener, error) { return net.ListenTCP("tcp4", &net.TCPAddr{Port: loadPort}) })
 	f.must(err)
 	defer listener.Close()
@@ -158,6 +162,28 @@ func (f *traffic) startStreams(congestion string, n int) {
 		f.must(err)
 		f.streams = append(f.streams, f.detach(from), f.detach(to))
 	}
+}
+
+// startRequests has each connection send 200 bytes, and wait for them to come back.
+func (f *traffic) startRequests(n int) {
+	f.connect("cubic", n)
+	for ends := range slices.Chunk(f.streams, 2) {
+		request, reply := make([]byte, 200), make([]byte, 200)
+		f.repeat(func() {
+			size, _ := unix.Read(ends[1], reply)
+			_, _ = unix.Write(ends[1], reply[:max(size, 0)])
+		})
+		f.repeat(func() {
+			_, _ = unix.Write(ends[0], request)
+			if size, _ := unix.Read(ends[0], request); size > 0 {
+				f.arrived.Add(1)
+			}
+		})
+	}
+}
+
+func (f *traffic) startStreams(congestion string, n int) {
+	f.connect(congestion, n)
 	for ends := range slices.Chunk(f.streams, 2) {
 		out, in := make([]byte, 128<<10), make([]byte, 128<<10)
 		f.repeat(func() { _, _ = unix.Write(ends[0], out) })
