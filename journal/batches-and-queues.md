@@ -74,7 +74,7 @@ It needs AVX-512, which few of a clinic's laptops have, and nobody has audited i
 
 ## What each miss comes from
 
-[Performance](../docs/reference/performance.md#the-data-path) has the figures. These shares are from `perf`, on the loops, where nothing hides behind the scheduler. The work for a packet is the same with the workers.
+[Performance](figures.md#the-data-path) has the figures. These shares are from `perf`, on the loops, where nothing hides behind the scheduler. The work for a packet is the same with the workers.
 
 | miss | cause |
 |---|---|

@@ -100,7 +100,7 @@ free. Only a responder that has seen the offer makes its response a byte longer,
 
 ## What still limits it
 
-[Performance](../docs/reference/performance.md#the-data-path) has the figures, and the targets that they miss.
+[Performance](figures.md#the-data-path) has the figures, and the targets that they miss.
 
 - **One stream** is at 0.8 to 0.9 times the loop, which has a larger MTU, no gate, no guards in the kernel's filter and no checks of checksums. Go's AES-GCM takes twice as long as one on
   512-bit vectors, which we would have to write ourselves.

@@ -78,7 +78,7 @@ The hubs enforce the lifetime, so one liar can stretch it for a code that has le
 
 ## What it costs
 
-[Performance](../docs/reference/performance.md#admins-commands) has the table. At 10,000 rows an admin's command takes 4 s on two cores that also run the hubs.
+[Performance](figures.md#admins-commands) has the table. At 10,000 rows an admin's command takes 4 s on two cores that also run the hubs.
 By arithmetic, about half of that is 20,000 signatures, verified once by the daemon and once by the tool, which does not trust it.
 
 The slow step is the one that codes do not touch. After the fifth approval, each new device fetches and opens the entry that added them all. With 700 daemons in one process that took 37 s, and with 1,250 it took 79 s, with both cores full.

@@ -415,3 +415,341 @@ These are three runs of five rounds, on an idle machine of 32 cores.
 | four streams, with real segmentation | 4 | 4.3, 5.0, 4.6 | 1.5, 1.5, 1.4 | 8.8, 7.7, 8.1 |
 | one stream, with no GRO | 1 | 1.5, 1.0, 1.3 | 1.3, 1.4, 1.5 | 10, 15, 12 |
 | three flows of 64-byte packets, thousands a second | 1 | 325, 386, 453 | 6.1, 6.5, 5.4 | |
+
+## The performance page at 4430c399
+
+The page was then cut to the figures that have a current target. This is all that it said before, so "now" means the commit that each part names, and the targets are those of that time.
+
+### How qmesh is measured
+
+The main measure is the *cut-off time*. It starts when an admin hands the deciding signature to one daemon.
+It ends when the last connected device stops accepting the stolen key, which keeps sending.
+*Light* is the least one-way delay from that admin to the farthest device, so no design can beat it.
+
+Most figures come from [the lab](../docs/reference/lab.md), which runs real daemons and checks their answers. Every run passed those checks, unless the text says otherwise.
+
+| this page says | the command is |
+|---|---|
+| `cutoff 1000` | `go run ./cmd/qmesh-lab cutoff --daemons 1000` |
+| a scenario, such as `burst` | `go run ./cmd/qmesh-lab run scenarios/burst.yaml` |
+| a benchmark, such as `Paths -benchtime 3x` | `go test ./e2e/bench -run - -timeout 1h -bench Paths -benchtime 3x` |
+
+All the machines are AMD EPYC virtual machines.
+
+| name | hardware |
+|---|---|
+| the large machine | 32 cores and 128 GiB. It runs nothing else, but its host has other tenants |
+| the shared machine | 32 cores, overloaded by other work, so its times are rough |
+| the cluster | [many machines](../docs/reference/lab.md#many-machines) of 8 cores and 32 GiB. Their speeds differ by up to a factor of two |
+
+### The whole co-op
+
+These runs have 9,800 daemons at 140 uneven sites, on 35 machines of the cluster. Each has a log of 25,000 entries, and 20 removals at peak traffic.
+
+`co-op-wan` has round trips of 100 ms and 2% loss, so light is 50 ms. It ran three times in turn with the last release, once at 440ceb3e and twice at 7aeffcee.
+
+| | now | 58bc3ff | target |
+|---|---|---|---|
+| half the devices have cut the thief off | **85, 80, 82 ms** | 77, 76, 68 ms | 60 ms |
+| the median cut-off | **213, 134, 193 ms** | 199, 377, 306 ms | 80 ms |
+| the worst cut-off | **329, 383, 387 ms** | 442, 563, 519 ms | 130 ms |
+| control bytes that a laptop receives for a removal | 9.8 KB | 9.4 KB | 12 KB |
+| probes lost in other tunnels, of 225,700 | none | none | none |
+
+35 daemons share each core and all wake at once, so the slowest machine sets the last device's time. One more run, on other machines at 3e2a23cc, had a median of **497 ms** and a worst of **982 ms**.
+
+![Share of 9,800 devices that had cut the key off, by time](../docs/plots/co-op.svg)
+
+`co-op-rural` has satellite, mobile and DSL uplinks, so light is 305 ms. `co-op-rural-faults` adds dead and lying gateways, partitions, new addresses and crashes. Each row is one run.
+
+| | from the first daemon to the last lease | median cut-off | worst cut-off |
+|---|---|---|---|
+| `co-op-rural`, at df5d27aa | 14.4 s | **390 ms** | 524 ms |
+| `co-op-rural-faults`, at 3e2a23cc | **20.2 s** | 414 ms | **3.2 s** |
+| target | 20 s | 366 ms in calm | 610 ms, or 1 s under faults |
+
+### A health system
+
+These runs have a log of 100,000 members and 20,000 past removals. One site has 3,000 devices, and a fifth of the daemons roam alone.
+Most removals come in calm, and about a third while hubs, gateways and a server fail. Each column is one run of live daemons, with 46 to 61 of them on each shared core.
+
+| | `health-system-6000` | `health-system-30000` | `health-system-short` | target |
+|---|---|---|---|---|
+| daemons; machines; commit | 6,027; 20; 518ad1ca | 30,003; 96; c91551b6 | 100,001; 240; 6c0b2511 | |
+| the lab's checks | all pass | all pass | **9 late cut-offs and 330 outages.** Three machines gave no record | all pass |
+| from the last daemon's start to the last lease | 4.0 s | **27 s** | 4.5 s | 10 s |
+| 99.9% of the devices, in the median removal | 0.52 s | 1.1 s | 1.2 s | |
+| the median cut-off, where light is 325 ms | 0.59 s | **3.5 s** | **4.1 s** | 0.8 s |
+| the worst cut-off | 2.9 s | **11.7 s** | **over 30 s,** and 4.8 s in calm | 3 s |
+| the longest silence of a flow | **4.3 s** | **13 s** | **35 s** | 3 s |
+| the median device's memory (PSS) | **27 MiB** | **28 MiB** | **28 MiB** | 25 MiB |
+
+The last devices were on machines that were full, or whose hosts took their cores. On the other machines of the largest run, the worst cut-off was 1.2 s in calm and 3.2 s under faults.
+[The journal](where-the-time-goes.md) shows where the time went.
+
+[The swarm](../docs/reference/lab.md#the-swarm) has started all of `health-system` and played one removal, but none of its faults. Those were played with [five devices at each site](../experiments/swarm/hubs-of-100000.yaml), which keeps the hubs' load.
+Each figure is from one run on a busy machine. [The journal](starting-100000.md) says what each run had.
+
+| | measured | target |
+|---|---|---|
+| from the last start to the last lease, among 100,000 | 4.8 s | 10 s |
+| the cut-off in calm, among 100,000 | 0.52 s | 0.8 s |
+| the cut-off as three wide hubs die | 0.72 s | 1 s |
+| a removal of 300, and a theft a second later, in `health-system-leavers` at 9e7cdad8 | 0.76 s; 0.86 s | 1 s for the theft |
+| a hub with [about 2,000 callers](../experiments/swarm/two-thousand-callers.yaml): its memory; its processor in calm | 172 MiB; 0.08 to 0.10 of a core | 200 MiB; 0.1 |
+| the memory of the widest hub, with about 6,500 callers; after it was frozen | **440 MiB; 660 MiB** | 200 MiB |
+| a hub's copies of one order, in `health-system-tenth` | 708, with about 630 callers | 1.2 for each caller |
+
+### Cut-off on one machine
+
+`cutoff 1000` removes 20 devices from one flat network. It also measures a *floor*: the time that 1,000 bare processes take to receive one datagram and verify five signatures.
+The daemons have the service's [timer slack](inside-one-device.md), and the floor does not.
+These runs are from a machine with 32 cores at b149a39a, in turn with the last release, 724c1cf4.
+
+| | now | 724c1cf4 | target |
+|---|---|---|---|
+| worst cut-off | 62, 60, 49 ms | 146, 157, 50 ms | |
+| processor time of the whole run | 1,015, 1,015, 1,073 s | 1,009, 959, 911 s | |
+| the median device's memory (PSS) | 8.3, 8.3, 8.4 MiB | 7.8, 7.6, 7.6 MiB | 15 MiB |
+| bytes that a laptop receives for a removal | 8.1, 8.1, 8.1 KB | 8.6, 8.1, 8.1 KB | 12 KB |
+| inside one device, from reading the order to refusing the key | **184, 185, 186 µs** | 187, 187, 183 µs | 100 µs |
+
+The median cut-off was last recorded at ef9e9566: 36, 31 and 35 ms. That is **1.48, 1.32 and 1.29** times the floor, against a target of 1.0.
+
+### What a laptop spends
+
+`RemovalCost -benchtime 3x` measures what one removal costs a laptop at a clinic, beyond its idle work. It runs 35 daemons, and the other members are only in the log.
+Seven vouchers seal the removal, and a full-size seal would add about 2 ms and 10 KB. A laptop that roams alone spends more.
+Everything in this section is from the large machine at dc79fdf9. The three sizes ran side by side, and the host was busy during the first two runs.
+
+| members | processor time | bytes written, apart from snapshots | syncs |
+|---|---|---|---|
+| 35 | **9.0, 20, 9.0 ms** | **37 KB** | **9** |
+| 9,800 | **8.9, 22, 8.7 ms** | **44 KB** | **9** |
+| 100,000 | **16, 11, 10 ms** | **44 KB** | **9** |
+| target | 8 ms | 32 KB | [3](append-only.md#why-nine-syncs-and-not-three) |
+
+Wake-ups are the voluntary context switches of a daemon's threads, read from `/proc` over 20 s in an idle lab of 14 devices. Each figure is the median of ten laptops.
+In `catch-up`, six devices return 5,000 or 50,000 entries behind. One of its runs has no figure, because the measuring script reached its own time limit.
+
+| | now | 58bc3ff | target |
+|---|---|---|---|
+| an idle laptop's wake-ups a second | **10, 11, 10** | 18, 18, 19 | 5 |
+| the slowest catch-up | 293, 181 ms | 135, 322, 106 ms | 500 ms |
+
+### Idle traffic
+
+These figures are simulated, for 140 sites and 14 hubs. Each is from one run of `qmesh-lab reach traffic`. [The journal](idle-traffic.md#with-hubs-and-borders) has more cases.
+
+| MB a day | mean | busiest | target |
+|---|---|---|---|
+| a hub | **152** | 179 | 500 at the busiest, and 100 at a hub with no other duty |
+| a site behind NAT | 13 | 16 | 50 |
+| a lone laptop | 8.6 | 9.0 | 10 |
+
+A site without UDP uses **64** MB. A laptop uses **10.7** MB when a tenth of the gateways are dead. With real daemons, the site in `reach/idle-uplink` used **56** MB.
+Health reports add 6.4 MB at a site, up to 117 at a hub and 184 at a collector. By arithmetic, a hub with 2,000 roaming laptops uses **3.8 GB**.
+
+### Many removals and many tunnels
+
+These scenarios ran on the large machine.
+
+| scenario | commit | result | target |
+|---|---|---|---|
+| `burst`: 100 separate removals in 5 s, when each took 5 syncs and not 9 | a4cb3365 | All finish. The median cut-off is 210 ms, and the worst **941 ms**. With 9 syncs, one run of three finished **only 86** | all, each in 500 ms |
+| `mass-removal`, ended at 63 s: 5,000 devices in one removal | a0de3943 | 0.74 s | 10 s |
+| a theft just behind that removal | a0de3943 | 0.38 s | 1 s |
+| `all-pairs`: the worst cut-off among 499,500 live tunnels | e631e719, b654f8b2 | 0.70, 0.45 s | 1 s |
+| probes lost in those tunnels, of 2 million | the same | none | none |
+
+On five cores of the shared machine, the mass removal took 2.4 and 2.5 s, and the theft **2.5 and 2.1 s**.
+
+### Overload and failure
+
+Everything in this section ran on the shared machine.
+
+`Overload -benchtime 1x` gives a server a tenth of a core, and offers it 100,000 small packets a second. That is about ten times what it can carry.
+Meanwhile a nurse's laptop sends it 50 packets a second, and five thieves are removed. This is one run, from just before f824fd92.
+
+| who floods the server | worst cut-off | the longest delay of a packet | the nurse's packets that arrive |
+|---|---|---|---|
+| five members | 61 ms | 0.73 s | 94% |
+| the server's own programs | 93 ms | 0.30 s | 99.9% |
+| a thief | 23 ms | 0.76 s | 99% |
+| a stranger | 21 ms | 0.70 s | 95% |
+| a stranger, from 500 ports | 21 ms | 0.53 s | 93% |
+| target | 100 ms | 1 s | |
+
+The next scenarios ran once each at the same time, and light is 30 ms. [The journal](crowds.md) explains the misses.
+
+| scenario | cores | worst cut-off | probes that arrive | target |
+|---|---|---|---|---|
+| `reach/starved-gateway`: 120 laptops, and a gateway on 4% of a core | 3 | **0.59 s** | 13,233 of 13,234 | 0.5 s and 95% |
+| `reach/starved-gateway-1000` | 6 | **3.7 s** | 40% | 0.5 s |
+| `reach/flooded-server` | 5 | **139 ms** | 10% | 130 ms |
+| `reach/crowded-gateway`: 161 daemons | 1 | **2.5 s** | 21% | 2 s |
+
+With a real TUN device, a starved gateway cut the thief off within 0.25 s. It delivered 99% of the packets in one run and **89%** in another.
+
+An order for 50 devices took [1.0, 1.3 and 1.3 s](removals-first.md#large-orders) through an uplink that was offered four times its rate. The target is 3 s.
+
+When a route fails, a flow is silent until its devices find another. Each figure here is one run.
+
+| scenario | longest silence | target |
+|---|---|---|
+| `reach/relay-dies` | 1.9 s | 3 s |
+| `reach/new-address-and-443` | 2.2 s | 3 s |
+| `reach/hubs-die-at-peak`, where the cut-off took 0.5 s | 1.9 s | 2 s, or 3 s by satellite |
+| `reach/dispatch-stall` | 1.0 s | 3 s |
+| `reach/dispatch-600`: new addresses; a restart; a cut path. The restart is the worst of three runs on a quiet machine | 1.0; **3.6**; 1.0 s | 3 s |
+
+When the best hubs of [140 simulated sites](spare-ways.md#when-the-best-hubs-die-at-peak) died, the longest gap between two replies, which come each half second, was **2.6 s**, or 2.2 s by satellite. Five flows of 650 passed 2 s.
+
+`go test ./e2e/servers -bench . -clients 10000 -server.cores 0-7` has each client send one server two packets a second, over 60 ms and 1% loss. The server has the daemon's port, routes, sessions and gate, but no log, links or TUN device. The figures for 10,000 are three runs each on a quiet EPYC machine, except that for calm. The others are single runs on a very busy machine. [The least that a restart could take](restarting-a-server.md#the-limit) is about 2.5 s.
+
+| clients | cores in calm | longest silence after a stall of 1 s | after all change address | after a restart |
+|---|---|---|---|---|
+| 2,500, sharing the clients' four cores | 0.22 | | 1.7 s | 2.6 s |
+| 10,000, on eight | 0.81 | 2.0, 2.0, 2.0 s | 1.5, 1.5, 2.0 s | 3.0, **3.7, 4.0 s** |
+| target for 10,000 | 1 | 3 s | 3 s | 3 s |
+
+### Admins' commands
+
+A command should take 0.1 s if it only looks, and 0.15 s if it signs. These are whole processes on three cores of the shared machine, in one run at a097cd9b of
+`go test ./internal/people/cli -run - -bench 'Policy|TenTimes|Helpdesk'`. The changed policy file replaces nine of each network's ten rules.
+
+| seconds, at 9,800 members | 140 networks | 1,400 networks |
+|---|---|---|
+| `admin list` | 0.07 | **0.16** |
+| `policy show` | 0.09 | **0.27** |
+| `policy check` of an unchanged file | **0.18** | **0.45** |
+| `policy check` of the changed file | **0.54** | **2.1** |
+| `policy apply` of the changed file | **0.75** | **4.4** |
+| `approve` of that change | **0.34** | **1.6** |
+
+With 98,000 members, `remove` takes **0.27 s**, `approve` **0.25 s** and `pending` **0.21 s**.
+When nine [helpdesk](../docs/guides/delegation.md) agents share one daemon, it accepts each command in **0.5 to 0.7 s**.
+With 10,000 staff in OpenLDAP, a [directory sync](../docs/guides/leavers.md) takes **0.7 s**, or **2.5 s** to cut off 150 leavers. With 100,000 it takes **5 s** and **15 s**. That is `BenchmarkDirectorySync`, on two cores that also run the server and five agents.
+
+With 100,000 members and 50,000 entries, [`access`](../docs/guides/history.md#who-had-access) should answer in 0.5 s for the present and 5 s for the past. For the present it takes 0.3 to 0.5 s, or **0.9 to 1.0 s** if it lists every member.
+For yesterday it takes **11 s** on a voucher, and **12 to 17 s** from a file. A whole month takes **25 to 44 s**. Those are two runs of `BenchmarkAccess`, on eight threads of a machine that was three times oversubscribed.
+
+With an agent for each of nine admins, **all 3,642** approved changes landed at their fifth approval, and nobody needed `--never-saved`. That is nine simulated months of 20 proposals a day,
+in which five, six or seven admins answer each day, and each agent is up nine days in ten. The network is ideal. To repeat it, run `go test ./internal/core/signer -run OnARota -v -rota-months 3 -rota-present 5`.
+
+Behind 1,000 waiting changes, a theft's removal should show in 1 s. Among 9,800 devices and 140 pairs, a running desk has its card in 0.24 s, and `pending` prints it in 0.6 to **0.7 s**.
+`approve --all` asks about it in 0.6 to **0.8 s** and has signed it in 0.75 to **1.03 s**, and then takes about a minute over the rest.
+Those are the best and worst of several runs on the same cores, of `go test ./internal/people/cli ./internal/people/desk -run - -bench Theft -benchtime 1x`.
+
+A [roll-out with codes](../docs/guides/enrolment.md#a-roll-out-with-codes) takes the times below, with four hubs on loopback. The hubs, the commands and the devices all share two cores of the shared machine.
+To repeat it, run `go test ./e2e/enrolment -run - -bench RollOut -benchtime 1x -timeout 1h`, and add `-devices 10000 -running 100` for the second column.
+
+| step | 1,000 devices, three runs | 10,000 devices, one run |
+|---|---|---|
+| `invite --csv` | 0.35 to 0.41 s | 1.6 s |
+| every `join --code`, eight at a time | 19 to 34 s | 216 s |
+| the first admin's `add --waiting` | 0.57 to 0.66 s | 4.3 s |
+| each further admin's, on average | 0.7 to 1.3 s | 4.0 s |
+| from the fifth approval to the last lease | 12 s with 300 daemons running; 45 and 156 s with all | 19 s with 100 running |
+| the worst cut-off at the hubs: in calm; during the joins; while an admin gathers | 4; 7; 26 ms | 2; 13; 22 ms |
+
+### The data path
+
+`'TUN$' -benchtime 5x -tun.peer wg=wireguard:PROGRAM` compares tunnels between two network namespaces. qmesh runs with its guards and 100 rules, and TCP uses CUBIC.
+Each round loads the programs in a random order, and a ratio is the median of the rounds' ratios.
+
+The link passes large packets whole, which flatters every tunnel. With *real segmentation*, the kernel cuts the packets and joins them again. With *no GRO*, they arrive one by one, as they do from a slow link.
+These runs are from the large machine at dc79fdf9.
+
+| measure | cores at each end | qmesh | times wireguard-go | times 58bc3ff |
+|---|---|---|---|---|
+| one stream, Gbit/s | 1 | 3.2, 3.3, 3.5 | 2.0, 2.0, 2.1 | 0.98, 1.03, 0.94 |
+| one stream | 4 | 5.7, 5.8, 5.7 | **1.26, 1.31, 1.35** | 0.86, 0.85, 0.82 |
+| four streams | 4 | 5.9, 6.1, 7.1 | **1.6, 1.7, 1.7** | 0.78, 0.79, 0.85 |
+| four streams, with real segmentation | 4 | 4.3, 4.2, 4.3 | **1.6, 1.6, 1.5** | 1.09, 0.99, 1.03 |
+| one stream, with no GRO | 1 | 0.92, 0.93, 0.93 | 1.5, 1.5, 1.5 | 3.3, 3.4, 3.4 |
+| three flows of 64-byte packets, thousands a second | 1 | 328, 325, 356 | 6.7, 6.5, 6.0 | 4.2, 3.8, 4.4 |
+
+With large packets and four cores, qmesh is 14 to 22% slower than 58bc3ff. Judging like packets once has [since gained](trains-and-budgets.md) 9% on one core, and has not been timed on four. A daemon's peak memory (RSS) was 34 to 44 MiB, where that release used 30 to 35.
+
+The targets are ratios to the best other tunnel. That is Nebula at its commit 94372f4f, with AES and both its offloads (`-tun.peer nebula=nebula:PROGRAM`).
+These ratios are from several runs on six cores of the shared machine, up to b654f8b2. Every one misses, and [the journal](batches-and-queues.md#what-each-miss-comes-from) says why.
+
+| measure | times Nebula | target |
+|---|---|---|
+| one stream, with one core at each end | **1.2** | 1.6 |
+| one stream, with two cores | **1.0 to 1.3** | 1.5 |
+| four streams, with two cores | **1.0 to 1.5** | 2.5, with four cores |
+| GB for a CPU second | **0.8 to 1.1** | 1.5 |
+| no GRO | **0.4 to 0.5** | 1.1 |
+| three flows of 64-byte packets | **1.1** | 1.2 |
+
+#### Other routes at dc79fdf9
+
+`Paths -benchtime 3x` sends one TCP stream by each kind of route. These runs are from the large machine at dc79fdf9, in turn with 58bc3ff.
+
+| Gbit/s | now | 58bc3ff | target |
+|---|---|---|---|
+| direct | 5.1, 5.2, 5.5 | 4.9, 5.3, 5.6 | |
+| relayed | **2.0, 2.1, 2.1** | 2.1, 2.1, 2.2 | 0.6 times direct |
+| the TCP fallback | **2.4, 2.4**, 2.6 | 2.2, 2.3, 2.4 | 2.5 |
+| relayed, with one leg on TCP | 1.2, 1.3, 1.3 | 1.2, 1.3, 1.3 | |
+| userspace mode at both ends | 1.8, 1.8, 1.8 | 1.4, 1.3, 1.4 | 1.5 |
+
+Over a round trip of 600 ms, userspace mode sent 1.3 times as much as TUN and received 0.98 times as much, in [one run each](userspace-tcp.md). The target is 0.9.
+
+#### Slow links
+
+`go test ./e2e/bench -run - -bench 'SlowLink|DICOM|RoutedFast' -benchtime 1x -timeout 1h` puts a modem that queues 300 ms between real daemons. The DICOM row needs dcmtk and dropbear.
+The line has 10 Mbit/s and a round trip of 30 ms, and senders use CUBIC, unless a row says otherwise. A cell has the p99 of what is added to a call's round trip, in ms, and then the transfer's Mbit/s.
+Each is the worst of three runs at 5858bf3b, after the first 5 s, with all cases side by side on an EPYC virtual machine of 32 cores. Its host was busy in one run, so brackets give the best run's p99 too.
+The targets, for 10 Mbit/s, are 50 ms with the rate learnt and 15 with it given, at 90% of the throughput. Bold marks a figure beyond them.
+
+| beside the call | `--uplink off` | learnt | given |
+|---|---|---|---|
+| an upload | 309; 8.96 | 31 (23); 8.81 | 12 (5); 8.62 |
+| a download | 308; 8.96 | 30 (21); 8.84 | 14 (5); 8.61 |
+| an upload with BBR | 60; 8.86 | 29 (22); 8.63 | 13 (5); 8.46 |
+| uploads from three devices that start together | 311; 8.94 | **306** (301); 8.82 | **313** (28); 8.81 |
+| an upload at 1 Mbit/s | 313; 0.81 | **85** (51); 0.80 | **19** (14); 0.78 |
+| an upload over 600 ms | 308; 8.93 | **302** (300); 8.52 | 12 (5); 8.56 |
+| the same, after the first 10 s | 311; 8.99 | **72** (68); 8.61 | 11 (5); 8.63 |
+| an upload, and another outside the mesh | 307; 5.25 | **307** (302); **4.53** | **310** (303); **3.86** |
+| dcmtk storing 24 MiB, from its first byte. An SSH session saw the same delays | 305; 8.40 | **141** (127); 8.21 | 13 (5); 8.05 |
+
+With the rate learnt and no upload outside the mesh, the median delay is at most 26 ms. An upload fills the modem once before the rate is learnt. The DICOM row includes that moment, and so does the first row for 600 ms.
+At 065df8b0, on a routed link with no modem and three busy cores, one stream carried a median of 4.4 Gbit/s (4.0 to 4.7 in nine runs), and 4.6 (3.8 to 5.1) with `off`.
+
+#### Lossy links
+
+`go test ./e2e/bench -run Line -v -parallel 15 -line '20/600/1 20/600/1x5 20/600/0' -line.limit 10m -tun.peer nebula=nebula:/usr/bin/nebula` uploads 24 MiB with CUBIC, over 20 Mbit/s and a round trip of 600 ms.
+Cells give the median and range of three to ten runs, on three cores of a busy virtual machine. The target is 15 times Nebula's speed. [Bursts cannot reach it](lossy-links.md), since the bytes alone take 11 s.
+
+| loss each way | Nebula 1.6.1 | qmesh | ratio |
+|---|---|---|---|
+| 1%, in single packets | 386 s (365–446) | 24 s (18–28) | 16 |
+| 1%, in runs that average five | 110 s (100–145) | 28 s (22–33) | **4** |
+
+With no loss the upload takes 16 s and the same bytes as without repair, but about 8% more processor time.
+A new tunnel's first byte takes 2.4 s. If the line's MTU falls in mid-transfer (`/narrow`), TCP is silent for 3.8 to 6.5 s.
+
+### Targets with no current figure
+
+The present code has not been measured against these targets. [The journal](figures.md) has older figures for most of them, and bold marks a target that was missed then.
+
+| case | method | target |
+|---|---|---|
+| the best hubs die at peak traffic, among 9,800 devices | | **a cut-off in 1 s** |
+| a cut-off among 9,800 devices, signed behind a full 1 Mbit/s uplink | | 1.2 times light |
+| silence in other tunnels when a relay or a border is removed | [only losses were counted](spare-ways.md#a-removed-relay), and there were none | one round trip |
+| 1,000 busy daemons with a lease of 2 minutes | `reach/overload` | a cut-off in 2 s, and no lapse |
+| 1,000 daemons accept a new device | `adds` | 500 ms |
+| the worst cut-off among 1,400 gateways | `ten-times` | **150 ms** |
+| a join on the LAN, with 100,000 members | `ten-times` | **2 s** |
+| the memory of a hub with 2,000 roaming laptops | | **200 MiB** |
+| the memory of a restarted server with 9,800 clients | `records-server` | 300 MiB |
+| the memory of a server with 230 busy clients | `'Hub$'` | 100 MiB |
+| handshakes answered on one core | `Answering`, in the tunnel's package | **5,000 a second** |
+| a report of a theft reaches every device | `'Report$'`, in `e2e/desks` | 2 s |
+| changes that no admin has to sign twice | [a simulated month](approving-once.md#a-month-of-changes) | **99 in 100** |
+| commands behind a long queue of changes | `Backlog`, in `internal/people/cli` | 0.1 s to look, and 0.15 s to sign |

@@ -44,7 +44,7 @@ The collector took as much again, since a small heap may grow by only a fifth be
 **The theft misses its second on 5 cores.** It took 2.1 and 2.5 s in the last two runs. Earlier runs had passed only because the theft's admin was stuck behind a starved daemon until the rush was over, so the scenario now gives that desk a core.
 A daemon spends about 0.6 s of processor time after the certificate, and there 25 share each core. The collector is two fifths of that, and the rest has no peak: the replica's notes, the database, the survey and 5,000 lines of log.
 In one run on 32 idle cores, the 5,000 took 0.74 s and the theft 0.38 s.
-The fast path waits for none of it, but an admin's command does. [Performance](../docs/reference/performance.md#many-removals-and-many-tunnels) has the current figures.
+The fast path waits for none of it, but an admin's command does. [Performance](figures.md#many-removals-and-many-tunnels) has the current figures.
 
 The proposal itself takes about 18 s to reach another admin behind a thin uplink, since several hubs pull it from the first one.
 
