@@ -330,6 +330,7 @@ func (t *Tunnel) followRoster() {
 // returns the failure that stopped the tunnel earlier, if one did.
 func (t *Tunnel) Close() error {
 	t.closing.Do(func() {
+		t.reaper.ResetEnded() // the next gate may no longer see why they ended
 		if t.user != nil {
 			t.filter.Gate.EndStack()
 		}
