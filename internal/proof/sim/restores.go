@@ -126,7 +126,9 @@ func (a *admin) recover() {
 	w.say("%s's record is restored, and recovered at %s", a.name, at.name)
 	w.seen["recovered records"]++
 	a.Record, a.suspect, a.seenAdmins = a.backup.Clone(), true, 0
-	a.Begin(w.read(at)).MarkRecovered()
+	l := w.read(at)
+	a.Begin(l).MarkRecovered()
+	a.keepCheckpoint(l)
 }
 
 // attend answers the challenges that a device holds, with the votes from before a sitting.
@@ -139,7 +141,9 @@ func (a *admin) attend(at *node) {
 	if len(open) == 0 {
 		return
 	}
-	s := a.Begin(w.read(at))
+	l := w.read(at)
+	s := a.Begin(l)
+	a.keepCheckpoint(l)
 	if lacked := s.Undelivered(); !lacked.Empty() {
 		at.take(lacked.Encode())
 	}

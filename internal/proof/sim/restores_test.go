@@ -66,6 +66,7 @@ func TestSeedsWithRestoresThatOnceFailed(t *testing.T) {
 		130001863: "a power cut left an accepted entry only with an admin",
 		130002993: "a restore and a power cut left one only with the admins",
 		130008256: "a snapshot left out an entry that was not on the disk yet, but not its approvals",
+		130010860: "the admins had recovered at a removed device, which alone held the newest entries",
 		130006146: "a restored record voted after a rejection that it had read at the device",
 	} {
 		if r := runRestores(seed, nil); r.Failure != nil {
