@@ -67,6 +67,27 @@ A crowd is also counted as it gathers, and no longer each 5 s. With both changes
 
 On the quiet machine the scenario's longest silence fell from 4.6, 5.6 and 7.0 s to 3.01, 3.01 and 3.55, so **it still fails its 3 s.** In a profile of the restart, handshakes took 35% of the time, reading probes and other messages 29%, data 16% and the collector 17%.
 
+### Where its processor time went
+
+A trace of the server's messages showed no waiting: it used its whole share until the last client was back, 0.88 s of processor time in all.
+The least is about 0.58 s, or 2.3 s of its share. That is 0.17 s for six multiplications for each client, 0.11 s for 4,500 messages, 0.25 s for the data that arrives meanwhile, and 0.05 s to start.
+A silence ends only with the flow's next packet, so the last client must be back by 2.5 s to pass.
+
+Each row adds to the last, and is one or two runs of a shortened scenario, with the trace on, on six cores of a busy machine.
+
+| change | collections | median; worst |
+|---|---|---|
+| before | 29 | 2.1; 4.0 s |
+| **The collector counts tunnels.** It gave a large device room if that had 500 goroutines, and a tunnel has had none since the new data path. So the server kept a small device's 20% | 14 | 2.0; 3.01 s |
+| A pair's key is derived with CIRCL, whose multiplication takes 50 µs for the standard library's 78 | | worst 2.5 and 3.01 s |
+| The server's first answer tells of the crowd, which saves one datagram for each client | 14 | 1.5; 2.5 s |
+
+The whole scenario then gave 3.008 and 3.006 s on those cores, **so it still fails there, by one packet.** The last two rows gain about 3% each by arithmetic, which is within the noise.
+In turn on 22 cores of another machine, whose host was busy in the first two rounds, it gave 5.0, 3.5 and 3.5 s before, and 3.5, 5.0 and 3.0 s after. Only the last passed, so **that shows no gain in the worst case.**
+
+Two more changes were not made. The pair's key and the handshake make one multiplication twice, which is 4% of the work, but sharing it would keep a raw secret for each peer.
+A client could also send its last packet again on the new session, which would end the silence up to 0.5 s sooner. That would keep a copy of every doubted packet, to deliver one of the five that a restart loses.
+
 ## A gateway that was down for long
 
 Among 30,000 daemons, laptops took 11 to 13 s to reach their gateway after its restart. Their sessions had ended meanwhile, so they sent no data that it could answer, and only a handshake in each turn of up to 12 s.
