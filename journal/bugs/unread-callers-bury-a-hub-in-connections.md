@@ -6,3 +6,4 @@
 - **Fix.** Past 128 dials at once, and 50 a second, a caller that has not been heard waits 1 s and is then judged. All the connections together get one reader's turns, except for removals and tunnels.
 - **Cost.** At a hub that a crowd is dialling, a caller that has only TCP waits 1 s more. It waits 8 s if another connection from its address is heard in that second.
 - **Test.** `TestAHubThatIsDialledByACrowdFirstReadsItsDatagrams` in `internal/network/route`. Only the scenario shows the turns.
+- **Later.** That shared turn held up the tunnels of sites with only TCP, and [was replaced](../walled-sites.md).
