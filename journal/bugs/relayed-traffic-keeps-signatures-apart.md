@@ -1,6 +1,6 @@
-# Relayed traffic keeps signatures apart
+# Relayed traffic kept signatures apart
 
-This bug is open. `scenarios/full-relays.yaml` shows it.
+`scenarios/full-relays.yaml` showed it.
 
 ## What happens
 
@@ -18,10 +18,11 @@ The promise of 30 s starts at the fifth signature, so it was not broken to the l
 
 The machine was busy, but the desks waited for a core about 3% of the time, so this is not starvation. One run of each cannot say whether 518ad1ca is better.
 
-## The likely cause
+## Cause and fix
 
-This comes from reading the design, and is unconfirmed. A congested hub holds its control traffic to a budget, but "checks and tunnels always go".
-So relayed data keeps the router's queue full, whatever the hub saves elsewhere. A complete order survives that, because it is one datagram that checks repair.
+A congested hub held its control traffic to a budget, but tunnels always went. So relayed data kept the router's queue full, whatever the hub saved elsewhere. A complete order survives that, because it is one datagram that checks repair.
 A proposal and its first four signatures go by links, which back off under such loss.
 
-The missing rule is probably that a hub's relayed data gets only what its uplink has left. Sending an incomplete order's signatures as datagrams would also help, but would leave the log stalled.
+An overfull hub now [gives each member a ration](../late-hubs.md#relayed-data), which the senders keep to as well. A sender that ignores it can still fill the hub's downlink.
+
+The tests are `TestAnEntryCrossesHubsThatRelayedDataOverfills` in `internal/proof/sim/reach`, and `TestARationHoldsHeavySendersBackUntilItEnds` in `internal/network/transport`.

@@ -11,3 +11,4 @@
 - **Test.** `TestACongestedHubMakesOneHandshakeForEachSiteFirst` in `internal/network/route`.
 - **Still open.** None of 16 runs now misses the simulator's 27 s, where 1 of 12 did, which is too few to be sure. The slowest took 25 s. Three miss its 6.6 s for a busy device.
 - **With [one queue](../one-queue.md),** the mean of each draw's longest wait fell from 15.5 s to about 11. The slowest still take over 20 s, and about one draw in 100 passed 27 s while that was being built.
+- **Another attempt.** The rules that were [tried for a returning hub](removal-is-late-after-a-wide-partition.md#another-attempt) ran on this seed too, with eight draws each. The longest waits were 8 to 20 s with none of them, and 6 to 24 s with four sets of them. The set that was written properly gave 9 to 19 s, and made the other case worse.
