@@ -22,7 +22,7 @@ I found these by reading the code that those facts point to. The run kept no tra
 
 | rule | test, and how it failed before |
 |---|---|
-| **A connection's reader never waits for the routes.** It passes tunnels, links and removals on, and leaves the rest in a fair line. Members that the hub has not lately heard by UDP have a line of their own, and so do strangers | `TestACrowdOnTCPHoldsUpNeitherTunnelsNorASiteThatHasNoUDP` has 40 callers at a hub with time for a fifth of their messages. The walled flow was silent for 1.9 s of the 4, and 3 of its 20 messages were read. Now no gap reaches 0.2 s, and at least 18 are read |
+| **A connection's reader never waits for the routes.** It passes tunnels and removals on, and leaves the rest in a fair line. Members that the hub has not lately heard by UDP have a line of their own, and so do strangers | `TestACrowdOnTCPHoldsUpNeitherTunnelsNorASiteThatHasNoUDP` has 40 callers at a hub with time for a fifth of their messages. The walled flow was silent for 1.9 s of the 4, and 3 of its 20 messages were read. Now no gap reaches 0.2 s, and at least 18 are read |
 | **A member's connection gives way if that member also has UDP,** until 512 are opening. Past that, strangers still push out only each other | `TestMembersThatHaveUDPCannotKeepOthersFromATCPPlace` |
 | **In a mesh of over 15,000, UDP has a head start of 3 s.** That is for a device whose UDP has lately worked, or that is no border. A datagram from the hub calls the dial off | `TestInALargeMeshOnlyGatewaysAndThoseWithNoUDPDialALateHubAtOnce`: a hub that was deaf for 2.5 s drew four dials from a laptop, and now draws none |
 
@@ -37,6 +37,9 @@ Each row is one run, on six cores of a busy machine.
 
 **The last two runs failed `never-lost`,** since 10 and 41 roamers still lacked entries at the end. The first passed because its hubs took 36 s to give their last samples, and the roamers caught up meanwhile.
 So these hubs cannot serve entries in time with any build, and the second row may show that the rules slow them further. With 3% of a core, no build's hubs answered the lab at all.
+
+Links' packets at first went past the line too, and I suspected that of the slower entries. Two runs each way, in turn, left 137 and 7 roamers behind with that, and 9 and 1 with links in the line.
+The worst silences were 0.9 and 1.6 s, against 2.0 and 1.5. That proves little, but links now take their turn, as they did before.
 
 **Costs.** In a large mesh, a lone laptop whose UDP is blocked while it keeps its address is 3 s later on TCP. A gateway never waits, so a site is not. A hub that is over 3 s late is still dialled.
 A line drops what has waited 2 s under overload, where a connection used to hold it. TCP callers as a whole now have up to three readers' turns.

@@ -228,7 +228,7 @@ func (m *Mux) serve(ctx context.Context, conn *tls.Conn, remote netip.AddrPort, 
 	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
 }
 
-// receiveFrames never waits for the node, since a whole site's tunnels may be next on the connection. What needs the node goes in
+// receiveFrames never waits for the node, since a whole site's tunnels may be next on the connection. Control traffic goes in
 // the line for the connection's claim. So a crowd that has turned to TCP gets no more turns than one of the port's readers, and
 // holds up nobody who has no other way. See journal/walled-sites.md.
 func (m *Mux) receiveFrames(s *stream, data []byte, segment int) {
@@ -240,7 +240,6 @@ func (m *Mux) receiveFrames(s *stream, data []byte, segment int) {
 		for one := range slices.Chunk(data, segment) {
 			m.receiveFrames(s, one, len(one))
 		}
-	case pkt.Type == packet.Link && m.pass(pkt, run, from, nil):
 	case pkt.IsRemoval():
 		m.receive(data, segment, 0, from, nil)
 	default:
