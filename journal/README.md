@@ -153,6 +153,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [unproven-disks](unproven-disks.md) | What proves that a restored voucher is current? |
 | [roster-as-a-tree](roster-as-a-tree.md) | How can an entry cost the same among 35 members and 100,000? |
 | [ten-years](ten-years.md) | Do addresses, vouchers and the list of removed keys last a region ten years? |
+| [sweeping-the-log](sweeping-the-log.md) | What did 120,000 fresh runs of the log find, and what does the check of restores excuse? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
 | [simulating-overload](simulating-overload.md) | What must the simulator charge for to see a collapse, and which one was left? |

@@ -44,13 +44,38 @@ Random histories in all six formats go through a real ledger. SYNs then pass thr
 It found that turning the quarantine on did not make the sweep judge devices again, so that a suspended laptop was called allowed with no mark.
 Two of sixteen seeded faults got past the tests, both in subnets, which the random histories seldom reached. Half of them now start with subnets and a pair.
 
-## What stands in the way of 5 s
+## Toward 0.5 s and 5 s
 
-On the loaded machine, whole commands took 11 s for yesterday, and 0.9 s to list 100,000 devices for the present. Both miss their targets. No run on a quiet machine has been made.
+These are whole commands on eight cores, timed in turn three times each. The host was busy in the first run. Each cell for the present is the median of three commands.
 
-- The replay is serial, and takes 5 to 7 s of that. Its profile is flat: 136,000 additions, 35,000 removals and the trie's hashing. Only stored rosters, such as one for each thousand entries on a voucher, would cut it much.
-- A file adds 22 core-seconds of signatures, which other processors check during the replay.
-- For the present, copying the view takes 0.3 s, and judging, sorting and printing the rest. Passing over plain ASCII in `Escape` took a sixth off its processor time (0.99 to 0.81 s, three runs each in turn).
+| question | 4430c399 | 2c0d26bd | target |
+|---|---|---|---|
+| the present, listing 101,001 devices | 1.07, 0.74, 0.95 s | **0.57, 0.52,** 0.41 s | 0.5 s |
+| the same as JSON | 0.94, 0.82, 0.96 s | **0.55,** 0.38, 0.35 s | 0.5 s |
+| yesterday, on a voucher | 8.7, 9.0, 6.1 s | **5.6,** 4.7, 4.4 s | 5 s |
+| 170 days ago | 5.7, 6.0, 6.1 s | **7.4,** 3.9, 4.0 s | 5 s |
+| yesterday, from a file | 7.4, 7.6, 6.5 s | **7.4, 5.2, 6.0 s** | 5 s |
+| a whole month | 9.0, 10.7, 7.8 s | 10.1, 7.0, 7.4 s | |
+
+So a voucher meets 5 s on a quiet host, the present is at its target, and a file misses.
+
+**The limit.** The replay makes about 185,000 changes to a trie, one after another. At perhaps 5 µs each that is 1 s, and fetching 104 MB adds 0.6 s. A file also needs 20 core-seconds of signatures, or 2.5 s on eight cores. Those are estimates.
+
+| change | its gain, in processor time on a loaded machine |
+|---|---|
+| The replay no longer looks for a removed key, a taken name or an unfit voucher in each addition. If the root then differs, the entry is applied in full. With it went some scans that found nothing, and the hashing moved to other processors | 7.4 to 4.2 s of the replay |
+| Batches end at 255 removals or 1,000 entries, and not at 200 entries | 4.6 to 4.2 s, the means of three runs in turn |
+| Judging, sorting and formatting in 16 shares | 0.6 to 0.16 s on the main thread for the present, and about 0.7 s for the past |
+| Writing two large arrays once before 32 threads fill them | 5 s of page faults in one run, and none in most |
+
+Every signature, parent and root is checked as before, and the roster that answers is still the one that the sealed header commits to. What the replay no longer notices is a quorum that sealed a roster with a key or a name that the rules refuse. `log verify` does.
+
+| not built | why |
+|---|---|
+| Replaying while the history still arrives | It would save about 1 s, and is the next thing to try |
+| Undoing entries from the head | The settings' precedents and traces cannot be undone, so no root could check the result |
+| Stored rosters on vouchers | They cost every gateway disk for a rare question, and a file has none |
+| Collecting garbage less often | Twice the memory, and no gain for the past |
 
 ## What an independent reading found
 
