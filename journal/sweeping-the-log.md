@@ -30,14 +30,16 @@ The twelve weakened rules that rest on these checks are still caught.
 
 ## Still open
 
-These came last, and were read once from their traces. Replay one with `go test ./internal/proof/sim -run 'TestRestores$' -v -seed SEED`. The last three fail at 4430c399 too, and the first was excused there.
+These came last, and are traced but not mended. Replay one with `go test ./internal/proof/sim -run 'TestRestores$' -v -seed SEED`. The last three fail at 4430c399 too, and the first was excused there.
 
 | seed | check | what the trace shows |
 |---|---|---|
-| 130013824 | `never-lost` | Two admins of three had restored records, and saved an entry beside one that they had forgotten. Both were convicted, and the thaw did not carry one of its changes. Why it left that entry out is not known |
+| 130013824 | `never-lost` | Two admins of three had restored records, and saved an entry beside one that they had forgotten. Two devices still hold it as saved. But after the sole voucher's restores no device has entries 42 to 45, so none can tell whether its change has landed, and none offers it |
 | 130017046 | `in-order` | A removal was saved and in force, and one of its two voters took it back. The other then signed an opener without it, and queued it next. The limits name only a removal that its voters take back. No restore is involved |
 | 130013405 | `recovers` | Only removed devices held the history. The admins' copy brought the sole voucher to the head, but not the older entries. Every tool then held back, since it could not tell whether an old approval had landed |
-| 130016808 | `recovers` | After a thaw that also replaced a restored voucher with another, a device had no lease for 100 s. The simulator's admins may only have had to answer again |
+| 130016808 | `recovers` | After a thaw that also replaced a restored voucher with another, no restored device got a lease. The new voucher says that it waits for the admins to save one more change, as the runbook has it, and the simulator's admins stop once theirs has landed |
+
+The first and third are of one kind: entries that show a change's fate are on no member's disk. The limits name that only for destroyed vouchers. A fix to try is to offer such a change for fresh approval, under a new id.
 
 ## Does the check excuse more than the limits name?
 
