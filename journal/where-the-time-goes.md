@@ -7,8 +7,9 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 1. The lab now judges each record where it lies, and gives hubs their own cores. Does that work across real machines, as crowded as those of the full run will be? That takes `health-system-6000` on 20 machines of 8 cores.
 2. With the hubs' new design, which devices are last among 30,000, and why? That takes 96 machines, which are nearly as crowded as those of the full run.
 3. Do 100,000 start, and cut a thief off while their tunnels carry traffic? How far is each phase from its limit? That takes 256 machines, which is all that can be had.
-4. Is the co-op of 9,800 any worse with listed hubs, in calm and under its own faults? Its daemons need about 100 GiB and more than 32 cores, so that takes the 35 machines that its earlier figures came from.
+4. Is the co-op of 9,800 any worse with listed hubs, in calm and under its own faults? Its daemons need about 100 GiB and more than 32 cores, so that takes the 35 machines that its earlier figures came from. A first try was spoilt by hosts that took up to 60% of a machine, so the second picks its 35 from 44.
 5. Once hubs have budgets and the reader of removals waits for nothing, do 100,000 keep the 30 s when three wide hubs die? The runs of 30,000 never broke it, since their wide hubs have a third of the callers. So that takes 256 machines again.
+6. Do the round's last changes to hubs and TCP keep that, and do they end the silences at sites with only TCP? Both act only among many callers, so that is one more run of the same size.
 
 ## The table
 
