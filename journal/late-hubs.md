@@ -68,7 +68,10 @@ In the simulator, eight devices each send 1 Mbit/s through three hubs of 1 Mbit/
 On 35 real daemons, I added two more removals to `full-relays.yaml`, and played it once with each build, side by side. Before, two of the three never got their second signature under the load, and a flow was silent for 14 s.
 With rations, each had its five signatures within 1.3 s and cut off within 1.7 s, and the longest silence was 1.4 s.
 
-**The price** is the second row. A sender that ignores its ration, as release 66a9f5b0 or an altered daemon does, can still fill a downlink. The hub then cuts every ration to 4 kB a second, and gains nothing by it.
+**The price** is the second row. A sender that ignores its ration, as release 66a9f5b0 or an altered daemon does, can still fill a downlink. So can a stranger, or a thief that has been barred.
+At first the hub then held every ration at 4 kB a second, and gained nothing by it. I had accepted that, and a tester (a model) showed the harm: an honest server's flows were silent for 23 s, where the flood cost them only a third.
+Now a ration that has left the hub full for 3 s at its floor is lifted. It rests for 20 s, and twice as long after each further failure, up to 5 minutes. Each new try still slows heavy senders for some seconds.
+In the first minute of a simulated flood, an honest flow got 6% of its data through before, and 31% now. It gets 42% with no ration at all.
 I chose the sender's ration over [repeating signatures as datagrams](../experiments/thin-hubs/lodge-again.patch), which would have left the log and the light flows stalled.
 
 ## What was not deleted

@@ -1,6 +1,10 @@
 package load
 
-import "time"
+import (
+	"time"
+
+	"qmesh/internal/network/timing"
+)
 
 const (
 	// A hub that relays under leastRelayed bytes a second cannot be full of them.
@@ -9,6 +13,10 @@ const (
 	soundings = 2
 	// leastRation still carries a terminal or a form.
 	leastRation = 4000
+	// If the hub stays full for mostFutile intervals at that, the flood is a stranger's, or its sender ignores the ration.
+	// Only the other members would then be held back. So the ration is lifted, and rests for ever longer, from firstRest to mostRest.
+	mostFutile          = 3
+	firstRest, mostRest = 20 * time.Second, 5 * time.Minute
 )
 
 // A ration is how many bytes of tunnel data a hub relays each second for any one member. It is the same
@@ -20,6 +28,9 @@ type ration struct {
 	relayedAt       time.Duration
 	// wasFull is the gauge's last word. One interval is too little, since answers that a new queue has only delayed count as lost in it.
 	wasFull bool
+	// futile counts the intervals in which the least ration has left the hub full, since its queue was short.
+	futile int
+	rest   timing.Backoff
 }
 
 func (r *ration) relaysMuch(now time.Duration) bool {
@@ -31,8 +42,13 @@ func (r *ration) tend(now time.Duration, g *gauge) (changed bool) {
 	was, full := r.bytes, g.full()
 	switch {
 	case r.bytes == 0:
-		if full && r.wasFull && r.relaysMuch(now) {
-			r.bytes, r.filled = r.relayed/2, r.relayed
+		if full && r.wasFull && r.relaysMuch(now) && now >= r.rest.At {
+			r.bytes, r.filled, r.futile = r.relayed/2, r.relayed, 0
+		}
+	case r.bytes < 2*leastRation && (full || g.nearlyFull()):
+		if r.bytes, r.futile = leastRation, r.futile+1; r.futile == mostFutile {
+			r.bytes = 0
+			r.rest.Take(now, firstRest, mostRest)
 		}
 	case full:
 		r.bytes = max(r.bytes/2, leastRation)
@@ -44,6 +60,9 @@ func (r *ration) tend(now time.Duration, g *gauge) (changed bool) {
 		r.bytes += r.bytes / 32
 	default:
 		r.bytes += r.bytes / 4
+		if g.answers > 0 {
+			r.futile, r.rest = 0, timing.Backoff{}
+		}
 	}
 	r.wasFull = full
 	return r.bytes != was

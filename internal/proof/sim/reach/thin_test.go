@@ -54,33 +54,11 @@ func TestAnEntryCrossesTheLastTwoThinHubs(t *testing.T) {
 func TestAnEntryCrossesHubsThatRelayedDataOverfills(t *testing.T) {
 	t.Parallel()
 	const hubs, senders = 3, 8
-	w := newWorld(1, Options{Design: Shipped})
-	w.layOut(shape{sites: 7, fewest: 2, most: 2, reachable: hubs, on443: hubs, lone: senders + 2, lease: 48 * time.Hour})
-	for _, at := range w.sites[:hubs] {
-		at.Set(simnet.Uplink{Delay: 10 * ms, Up: 1e6, Down: 1e6, Queue: 800 * ms, NAT: at.Uplink().NAT})
-	}
-	vans := w.seats[len(w.seats)-senders-2:]
-	for _, van := range vans {
-		van.home.Set(simnet.Uplink{Delay: 30 * ms, Loss: 0.01, NAT: simnet.Hard})
-	}
-	w.boot(false)
+	w, vans := thinRelays(senders + 2)
 	carried := 0
 	for i, van := range vans[:senders] {
-		d, data := van.device.(*stack), append(tunnelPacket(request), make([]byte, 1100)...)
-		var send func()
-		send = func() {
-			d.sendData(vans[(i+1)%senders].Key, data)
-			d.settle()
-			w.net.After(10*ms, send)
-		}
-		w.net.After(time.Duration(i)*ms, send)
-		d.meddle = func(_ *stack, e *route.Effects) {
-			for _, p := range e.Delivered {
-				if p.Type == packet.Tunnel {
-					carried += p.Size()
-				}
-			}
-		}
+		w.net.After(time.Duration(i)*ms, func() { pour(van, vans[(i+1)%senders], request, 10*ms) })
+		countData(van, &carried)
 	}
 	w.pass(15 * time.Second)
 	light := vans[senders]
@@ -96,5 +74,65 @@ func TestAnEntryCrossesHubsThatRelayedDataOverfills(t *testing.T) {
 	t.Logf("%d lack the entry, the hubs relayed %.2f of what they can, and a light flow was silent for %v", len(behind), used, silence)
 	if len(behind) > 0 || used < 0.4 || silence > 3*time.Second {
 		t.Fail()
+	}
+}
+
+// A stranger's flood overfills the hubs' downlinks by half, and one device sends 80 kB a second through them.
+// With no ration 0.42 of that arrives, and under the least ration 0.06.
+func TestARationThatFreesNothingIsLifted(t *testing.T) {
+	t.Parallel()
+	w, vans := thinRelays(3)
+	var flood func()
+	flood = func() {
+		for _, hub := range w.hubs {
+			vans[2].Host.Send(hub.Host.Endpoint(simnet.Port+1), nil, 1200)
+		}
+		w.net.After(6500*time.Microsecond, flood)
+	}
+	var carried int
+	pour(vans[0], vans[1], report, 15*ms)
+	countData(vans[1], &carried)
+	w.pass(5 * time.Second)
+	flood()
+	carried = 0
+	w.pass(time.Minute)
+	share := float64(carried) / 60 / 80_000
+	if t.Logf("%.2f of the flow arrived", share); share < 0.2 {
+		t.Fail()
+	}
+}
+
+// thinRelays starts three hubs of 1 Mbit/s, four sites, and some lone devices behind hard NATs, which it returns.
+func thinRelays(lone int) (w *world, vans []*Seat) {
+	const hubs = 3
+	w = newWorld(1, Options{Design: Shipped})
+	w.layOut(shape{sites: hubs + 4, fewest: 2, most: 2, reachable: hubs, on443: hubs, lone: lone, lease: 48 * time.Hour})
+	for _, at := range w.sites[:hubs] {
+		at.Set(simnet.Uplink{Delay: 10 * ms, Up: 1e6, Down: 1e6, Queue: 800 * ms, NAT: at.Uplink().NAT})
+	}
+	vans = w.seats[len(w.seats)-lone:]
+	for _, van := range vans {
+		van.home.Set(simnet.Uplink{Delay: 30 * ms, Loss: 0.01, NAT: simnet.Hard})
+	}
+	w.boot(false)
+	return w, vans
+}
+
+// pour sends large tunnel packets of some kind for ever.
+func pour(from, to *Seat, kind byte, every time.Duration) {
+	d := from.device.(*stack)
+	d.sendData(to.Key, append(tunnelPacket(kind), make([]byte, 1100)...))
+	d.settle()
+	from.Net.After(every, func() { pour(from, to, kind, every) })
+}
+
+// countData adds up the bytes of tunnel packets that reach a device.
+func countData(at *Seat, bytes *int) {
+	at.device.(*stack).meddle = func(_ *stack, e *route.Effects) {
+		for _, p := range e.Delivered {
+			if p.Type == packet.Tunnel {
+				*bytes += p.Size()
+			}
+		}
 	}
 }
