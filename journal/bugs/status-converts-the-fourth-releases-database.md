@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAFileThatIsOnlyLookedAtKeepsItsLayout` in `internal/base/store`.
+**Since withdrawn.** The program no longer runs beside the fourth release, so cab4d87d deleted this fix and its test. Any command converts the file again, and the changelog says so.
