@@ -15,7 +15,7 @@ import (
 )
 
 func (w *world) command(d *device, args ...string) []string {
-	return append([]string{"QMESH_STATE=state", "GOMAXPROCS=2", cmp.Or(d.release, w.program)}, args...)
+	return append([]string{"QMESH_STATE=state", "GOMAXPROCS=2", cmp.Or(d.patched, d.release, w.program)}, args...)
 }
 
 func (w *world) run(d *device, args ...string) string {
@@ -31,7 +31,7 @@ func (w *world) up(devices ...*device) {
 			continue
 		}
 		watch := `until "$0" status --json --state state | grep -q '"running": *true'; do sleep 0.2; done; exec "$0" watch --json --state state`
-		d.watches = append(d.watches, d.Start("sh", "-c", watch, cmp.Or(d.release, w.program)))
+		d.watches = append(d.watches, d.Start("sh", "-c", watch, cmp.Or(d.patched, d.release, w.program)))
 	}
 }
 

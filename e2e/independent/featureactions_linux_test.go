@@ -110,7 +110,7 @@ func (w *world) audit(thief, voucher *device) {
 		}
 	}
 	for _, name := range account.Reach.Silent {
-		if slices.ContainsFunc(w.devices, func(d *device) bool { return d.Name == name && !d.deaf }) {
+		if slices.ContainsFunc(w.devices, func(d *device) bool { return d.Name == name && !d.deaf && !d.lying }) {
 			w.t.Errorf("the record of %s lacks the journal of %s, which is up", thief.Name, name)
 		}
 		w.note(event{Kind: missed, Who: name, Whom: thief.Name, At: never})

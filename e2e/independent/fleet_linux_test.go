@@ -270,7 +270,7 @@ func loneLaptops(w *world, release string) {
 	oldDisk()
 	wait(10)
 	told, err := auditor.Try(w.command(auditor, "receipts", thief.Name, "--check", "--wait", "20s")...)
-	if w.note(event{Kind: ran, Who: "an auditor", Desk: auditor.Name, Since: w.now(), Text: told}); err != nil {
+	if w.note(event{Kind: ran, Who: "an auditor", Desk: auditor.Name, Since: w.now(), Text: told}); err != nil && w.liar == nil { // a liar gives none
 		t.Errorf("a receipt is missing, though every device is up: %v", err)
 	}
 	w.audit(thief, w.hubs[0])
@@ -606,4 +606,95 @@ func TestCodesThatAreUsedTooLate(t *testing.T) {
 		t.Error("a removed member's code got a device proposed")
 	}
 	w.finish(hear)
+}
+
+// The sync's laptop dies while the others lose their disks. Later someone is renamed, in a list with no ids, and then another leaves.
+func TestAStoppedSyncAndARename(t *testing.T) {
+	const alertAfter, overdue = 40 * time.Second, "was due to report"
+	w := newFleetWorld(t)
+	sites := w.clinics(3, easyNAT, hardNAT)
+	syncer, _ := w.roamer("syncer", hardNAT, "hq")
+	office, hotel := w.roamer("office", easyNAT, "hq")
+	hotel.filter(onlyTCP)
+	awaitPost := w.webhook(office)
+	w.enrol()
+	w.listHubs()
+	hub, leaver := w.hubs[0], sites[1].phone
+	for i, owner := range []string{"ann", "bea", "cat"} {
+		w.change(hub, "edit", "--owner", owner, sites[i].phone.Name)
+	}
+	w.change(hub, "delegate", "add", w.keygen(helpdesk), "--remove-only", "--tag", "phone", "--network", "clinic*", "--uses", "100", "--expires", "1d")
+	w.settle(w.devices...)
+	for i, home := range []*device{w.records, sites[0].laptop, sites[1].laptop, sites[2].laptop, sites[2].phone} {
+		w.agent(5+i, home)
+	}
+	w.begin(sites)
+	oldOffice, oldHub, oldSyncer := w.backUp(office), w.backUp(w.hubs[1]), w.backUp(syncer)
+
+	since := w.now()
+	_, err := w.try(helpdesk, syncer, "directory", "sync", "--csv", syncer.Write("staff.csv", "owner\nann\nbea\ncat\n"), "--alert-after", alertAfter.String())
+	w.must(err)
+	due := w.now() + alertAfter*5/4
+	wait(10)
+	restart := w.kill(syncer)
+	oldOffice()
+	oldHub()
+	w.kill(w.hubs[2])()
+	logs := func(text string) error {
+		if !strings.Contains(office.daemon.Output(), text) {
+			return fmt.Errorf("the office has not logged %q", text)
+		}
+		return nil
+	}
+	if time.Sleep(since + alertAfter - early - w.now()); logs(overdue) == nil && w.now() < since+alertAfter {
+		t.Error("the alert came early")
+	}
+	time.Sleep(due - w.now())
+	ns.Eventually(t, "the alert", func() error { return logs(overdue) })
+	wait(15) // a webhook gives a delegate half a minute more
+	awaitPost(overdue)
+	restart()
+	oldSyncer()
+	w.settle(hub, syncer)
+	w.must(w.sync(syncer, "ann", "bea", "cat"))
+	ns.Eventually(t, "the alert to end", func() error { return logs("has ended its alert") })
+
+	// The judge fails a removal that nobody ordered, and the silence of the renamed owner's phone.
+	for _, staff := range [][]string{{"zoe", "bea", "cat"}, {}, {"zoe", "bea", "cat"}} {
+		if w.sync(syncer, staff...) == nil {
+			t.Errorf("the list %q needed no person", staff)
+		}
+	}
+	awaitPost(sites[0].phone.Name)
+	hear := w.deafen(leaver)
+	w.inspect(syncer)()
+	w.settle(hub, syncer)
+	since = w.now()
+	_ = w.sync(syncer, "zoe", "cat") // which still asks about the rename
+	w.noteRemoved(syncer, since, leaver.Name)
+	w.awaitGone(leaver.Name)
+	w.settle(hub, office)
+	w.checkAccess(office, leaver)
+	w.finish(hear)
+}
+
+// checkAccess compares `qmesh access` with who has been heard at the records server. One of those has just been removed.
+func (w *world) checkAccess(desk, gone *device) {
+	allowed := func(d *device, args ...string) map[string]bool {
+		var answer struct {
+			Devices []struct{ Name, Access string }
+		}
+		w.must(json.Unmarshal([]byte(w.run(d, append([]string{"access", w.records.Name + port, "--json"}, args...)...)), &answer))
+		names := map[string]bool{}
+		for _, d := range answer.Devices {
+			names[d.Name] = d.Access == "allowed"
+		}
+		return names
+	}
+	now, ever := allowed(desk), allowed(w.hubs[0], "--at", w.start.Format(time.DateOnly)+"..now")
+	for _, f := range w.flows {
+		if f.To == w.records.Name && (!ever[f.From] || now[f.From] == (f.From == gone.Name)) {
+			w.t.Errorf("%v: access says %t of the past, and %t of now", f, ever[f.From], now[f.From])
+		}
+	}
 }

@@ -28,7 +28,11 @@ func newFleetWorld(t *testing.T) *world {
 	if !*fleet {
 		t.Skip("needs -fleet")
 	}
-	return newFeatureWorld(t)
+	w := newFeatureWorld(t)
+	if *withLiar {
+		w.addLiar()
+	}
+	return w
 }
 
 // roamer makes a laptop that is alone behind a NAT of its own.
@@ -91,8 +95,10 @@ func (w *world) ghost(name string, seed []byte) {
 
 // listHubs switches the devices from the hubs' own records to the log's list.
 func (w *world) listHubs() {
-	for _, hub := range w.hubs {
-		w.change(w.hubs[0], append([]string{"hub", "add", hub.Name}, hub.endpoints...)...)
+	for _, d := range w.devices {
+		if d.endpoints != nil {
+			w.change(w.hubs[0], append([]string{"hub", "add", d.Name}, d.endpoints...)...)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type world struct {
 	outside  int
 	devices  []*device
 	hubs     []*device
+	liar     *device   // one more hub, or nil
 	records  *device   // a server that every network may reach
 	phones   []*device // with the stock app, and no daemon
 	flows    []flow
@@ -62,7 +63,8 @@ type device struct {
 	seed                   []byte   // of its key, if the story chooses that
 	release                string   // the program that it runs, if that is an earlier one
 	light                  bool     // no command may run there, since that would make it follow everything
-	deaf                   bool
+	patched                string   // the program that it runs, whatever its release
+	deaf, lying            bool
 	daemon                 *ns.Process
 	logs, watches          []*ns.Process
 }
@@ -83,10 +85,7 @@ func newWorld(t *testing.T, hubs int) *world {
 	eavesdropper.Shell("ip route add local 10.0.0.0/8 dev lo; ip route add local 192.168.0.0/16 dev lo")
 	w.serve(eavesdropper)
 	for i := range hubs {
-		h := w.public(fmt.Sprint("hub", i+1))
-		d := w.add(h, place{Site: h.Name, Voucher: true, Hub: true}, "hubs")
-		d.endpoints = []string{"--endpoint", fmt.Sprint(wan, w.outside, ":41820"), "--endpoint", fmt.Sprint("tcp://", wan, w.outside, ":443")}
-		w.hubs = append(w.hubs, d)
+		w.hubs = append(w.hubs, w.hub(fmt.Sprint("hub", i+1)))
 	}
 	hq := w.newLAN("hq", easyNAT)
 	w.records = w.add(w.plug(hq, "records"), place{Site: "hq"}, "hq")
@@ -106,6 +105,12 @@ func (w *world) public(name string) *ns.Host {
 	h := ns.NewHost(w.t, name).Plug(w.internet, fmt.Sprint(wan, w.outside, "/24"))
 	h.Shell("ip route add default via " + wan + "254")
 	return h
+}
+
+func (w *world) hub(name string) *device {
+	d := w.add(w.public(name), place{Site: name, Voucher: true, Hub: true}, "hubs")
+	d.endpoints = []string{"--endpoint", fmt.Sprint(wan, w.outside, ":41820"), "--endpoint", fmt.Sprint("tcp://", wan, w.outside, ":443")}
+	return d
 }
 
 func (w *world) newLAN(name, nat string) *site {
@@ -194,7 +199,7 @@ func (w *world) status(d *device) (s status) {
 func (w *world) settle(devices ...*device) {
 	w.t.Helper()
 	for _, d := range devices {
-		if d.light {
+		if d.light || d.lying {
 			continue
 		}
 		ns.Eventually(w.t, d.Name+" to settle", func() error {
@@ -235,6 +240,7 @@ func (w *world) begin(sites []*site) {
 		}
 	}
 	go w.noteLags()
+	w.beginLying()
 	time.Sleep(10 * time.Second)
 	w.note(event{Kind: began})
 }
@@ -243,6 +249,7 @@ func (w *world) begin(sites []*site) {
 func (w *world) end(undo ...func()) {
 	time.Sleep(recovery + 2*flap)
 	w.note(event{Kind: ended})
+	w.endLying()
 	for _, f := range undo {
 		f()
 	}
