@@ -1,5 +1,6 @@
 # One laptop floods thin relays with UDP, beside light relayed flows: those of other laptops, and a server's to twelve clients.
 # Right answer: the light flows go on, and two thefts are cut off. One of the thieves is the laptop that floods.
+# The server suffers only if the thief floods the same hub, which differs from run to run.
 version: 1
 name: shared-ration
 seed: 730111
