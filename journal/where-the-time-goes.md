@@ -10,6 +10,7 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 4. Is the co-op of 9,800 any worse with listed hubs, in calm and under its own faults? Its daemons need about 100 GiB and more than 32 cores, so that takes the 35 machines that its earlier figures came from. A first try was spoilt by hosts that took up to 60% of a machine, so the second picks its 35 from 44.
 5. Once hubs have budgets and the reader of removals waits for nothing, do 100,000 keep the 30 s when three wide hubs die? The runs of 30,000 never broke it, since their wide hubs have a third of the callers. So that takes 256 machines again.
 6. Do the round's last changes to hubs and TCP keep that, and do they end the silences at sites with only TCP? Both act only among many callers, so that is one more run of the same size.
+7. In both of those runs the last devices were on a few full machines, and no more machines can be had. Is that tail the machines' or the product's? 30,000 daemons on 128 machines have half as many on each core, so they can tell.
 
 ## The table
 
