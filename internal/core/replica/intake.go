@@ -110,7 +110,9 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	} else {
 		r.spread(r.self, news, imported)
 	}
-	r.lodge(news.Fresh)
+	if r.lodge(news.Fresh); count(news.Fresh) > 0 {
+		r.markUntold()
+	}
 
 	in.note(b, err)
 	out, taken := &in.out, count(news.Fresh)+news.Kept

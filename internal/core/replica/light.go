@@ -49,6 +49,8 @@ type lightness struct {
 	attended bool
 	// reseating means that a saved entry names other vouchers, who may have to seal it. Any device may be among them.
 	reseating bool
+	// untold means that the disk bears untoldKey.
+	untold bool
 	// toldAny means that some link has last been told an interest other than zero.
 	toldAny bool
 }
@@ -74,7 +76,7 @@ func (r *Replica) attend() {
 }
 
 func (r *Replica) isAttended() bool {
-	return r.cfg.Attended || r.now.Boot < r.attendedUntil || r.reseating
+	return r.cfg.Attended || r.now.Boot < r.attendedUntil || r.reseating || r.mustTellHubs()
 }
 
 // Light reports whether the device is following only outcomes, and so may lack changes that wait.

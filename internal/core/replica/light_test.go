@@ -252,3 +252,34 @@ func TestARemovalThatComesOnlyInASealedEntryIsSyncedAtOnce(t *testing.T) {
 	s.gateway.take(records(s.org.Append(s.removal(stolen, s.gateway.key))))
 	s.await("it is on the disk", 500*hop, func() bool { return s.lower.Stats().Durable == 1 })
 }
+
+func TestALoneDeviceWantsAllItsHubsUntilEnoughHoldWhatWasSignedAtIt(t *testing.T) {
+	m := newMesh(t, 7, 4)
+	hubs := []*device{m.start(gateway(1)), m.start(gateway(2)), m.start(gateway(3))}
+	lone, around := m.start(laptop(4, 1)), lease.Surroundings{Sources: []wire.Key{hubs[0].key, hubs[1].key, hubs[2].key}}
+	attendedAfterARestart := func() bool {
+		lone.crash()
+		lone.boot()
+		lone.Survey(lone.time(), around)
+		m.run(time.Second, nil)
+		return lone.view.Attended
+	}
+	lone.Survey(lone.time(), around)
+	lone.take(chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{m.org.Key(laptop(5, 1))}, m.org.Admins[0])}})
+	if m.run(time.Hour, nil); !lone.view.Attended || !attendedAfterARestart() {
+		t.Fatal("a wait or a restart made it forget a signature that no hub holds")
+	}
+	for _, hub := range hubs {
+		if !lone.view.Attended {
+			t.Fatal("it counts on too few hubs")
+		}
+		m.link(lone, hub)
+		m.run(3*replica.DigestEvery, nil)
+	}
+	if lone.view.Attended {
+		t.Fatal("three hubs hold the signature, and it still wants them all")
+	}
+	if m.run(time.Hour, nil); attendedAfterARestart() {
+		t.Error("it wants them all again after a restart")
+	}
+}

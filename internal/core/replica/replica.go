@@ -114,7 +114,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.unlinked, r.briefing.since = map[wire.Key]offer{}, now.Boot
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self, Shared: cfg.Shared})
-	if err = cmp.Or(err, r.readRestoration(), r.readCheckpointBars()); err != nil {
+	if err = cmp.Or(err, r.readRestoration(), r.readUntold(), r.readCheckpointBars()); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	if restored := r.ledger.Bar(cfg.Barred).Barred; !r.ledger.Empty() {
@@ -126,6 +126,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.refreshMembers()
 	r.reviewLists()
 	r.reviewPacking(nil)
+	r.reviewUntold()
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256
 	if err := openVouching(r); err != nil {
@@ -143,6 +144,7 @@ func (r *Replica) Tick(now clock.Time) {
 	if now.Boot >= r.digestAt {
 		r.digestAt = now.Boot + DigestEvery
 		r.compare()
+		r.reviewUntold()
 		r.rest()
 		r.reviewLists()
 		r.reviewPacking(nil)
