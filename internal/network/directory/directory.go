@@ -45,6 +45,8 @@ type Links struct {
 	Awaited []wire.Key
 	// Border is set if it is one of those that link their site to the hubs.
 	Border bool
+	// Enlisted is set in a large mesh while it is no border, and its site needs any way to the hubs that it may have.
+	Enlisted bool
 	// Budgets holds, for each hub whose uplink is congested, the control bytes a second that it has room for. It may hold this device.
 	Budgets map[wire.Key]int
 	// Ration is the bytes of tunnel data a second that this hub has room to relay for each member, or 0 for any number.

@@ -30,7 +30,7 @@ type Case struct {
 // Bound is how long an order can take to reach a device, from the later of its signing and the last change to the
 // network, if no packet is lost. A hub that holds the order must then be open to the device's site, by UDP
 // or TCP. If it is not among the first that they ask, add Detour to a case that is not Split.
-// In a mesh of over timing.LargeMesh, add timing.HeadStart if the only way is by TCP, and from a device that is no voucher.
+// In a mesh of over timing.LargeMesh, add timing.HeadStart if the only way is by TCP, and from a device that is no voucher and is not enlisted.
 func Bound(c Case) time.Duration {
 	timeout, crowd := timing.RTT(c.RTT).Timeout(), search.Crowd{Neighbours: c.Neighbours, Hubs: c.Hubs}
 	// A TLS connection and its check, the order, and its way over a LAN.

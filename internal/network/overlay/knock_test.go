@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/network/timing"
 )
 
 // A loneWay leads from one laptop to one hub.
@@ -93,5 +97,27 @@ func butForKnocks(counts func(from, to *device, s Send) bool) func(from, to *dev
 		follows := s.Way == Knock && !spent[pair] // the first look may have come before the count began
 		spent[pair] = s.Way != Direct
 		return !follows && counts(from, to, s)
+	}
+}
+
+func TestTheRoutesAreToldWhileADeviceOfALargeMeshSearchesForItsSite(t *testing.T) {
+	t.Parallel()
+	const hubs = 6
+	w := settled(t, hubs, append(slices.Repeat([]int{1}, hubs), 20)...)
+	laptop := w.plain(hubs)
+	var absent roster.Change
+	for i := range timing.LargeMesh {
+		name := fmt.Sprint("absent", i)
+		key := wire.Key(wire.Digest("test/1", name))
+		absent.Add = append(absent.Add, roster.Member{Key: key, Tunnel: wire.TunnelKey(key), Name: name, Networks: []string{"site0"}})
+	}
+	laptop.v.Roster, _ = w.roster.Apply(absent)
+	for _, lost := range []bool{false, true, false} {
+		if w.drops = nil; lost {
+			w.drops = crossing(hubs)
+		}
+		if w.pass(Promise); laptop.told.Enlisted != lost {
+			t.Errorf("the site is lost: %v, but the routes are told: %v", lost, !lost)
+		}
 	}
 }

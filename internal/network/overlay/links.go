@@ -59,7 +59,7 @@ func (n *Node) choose() {
 		n.callers.Recount()
 	}
 	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Links: n.chooser.Links()}
-	l.Ration = n.uplink.Ration()
+	l.Ration, l.Enlisted = n.uplink.Ration(), v.Alarm == footing.Enlisted && n.ev.InLargeMesh()
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
 	}

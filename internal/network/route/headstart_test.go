@@ -53,3 +53,19 @@ func TestInALargeMeshOnlyGatewaysAndThoseWithNoUDPDialALateHubAtOnce(t *testing.
 		t.Errorf("with its UDP blocked, the laptop's route is %+v", laptop.routeTo(hub))
 	}
 }
+
+func TestADeviceThatSearchesForItsSiteGivesUDPNoHeadStart(t *testing.T) {
+	t.Parallel()
+	noUDP := easy
+	noUDP.NoUDP = true
+	w := newWorld(t, 0, []simnet.Uplink{public, easy}, []spec{{0, true}, {site: 1}})
+	hub, laptop := w.devices[0], w.devices[1]
+	w.enlarge()
+	w.link(laptop, hub)
+	laptop.host.Site().Set(noUDP)
+	laptop.SetLinks(w.Now(), route.Links{Enlisted: true})
+	laptop.Knock(w.Now(), hub.key, packet.Urgent, []byte("check"))
+	if laptop.flush(); laptop.dials == 0 {
+		t.Error("its knock waits")
+	}
+}

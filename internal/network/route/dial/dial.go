@@ -112,10 +112,11 @@ func (r *Dialer) begin(p *peers.Peer, to directory.Target, within time.Duration)
 
 // headStart is how long a dial waits for a datagram to call it off. Thousands find a hub late at once, and their connections would
 // crowd out those who have no other way. A gateway never waits, so a site whose UDP has just been blocked does not either.
+// Nor does a device that searches for a site which lacks hubs: that search has its own pace, and no time to spare.
 func (r *Dialer) headStart() time.Duration {
 	ev := r.ev
 	mayLackUDP := ev.Links.Border && !ev.Within(timing.Idle, r.farUDPAt)
-	if mayLackUDP || ev.View.IsVoucher(ev.Key) || ev.View.Roster.Len() <= timing.LargeMesh {
+	if mayLackUDP || ev.Links.Enlisted || ev.View.IsVoucher(ev.Key) || ev.View.Roster.Len() <= timing.LargeMesh {
 		return 0
 	}
 	return timing.HeadStart
