@@ -44,6 +44,11 @@ The worst silences were 0.9 and 1.6 s, against 2.0 and 1.5. That proves little, 
 **Costs.** In a large mesh, a lone laptop whose UDP is blocked while it keeps its address is 3 s later on TCP. A gateway never waits, so a site is not. A hub that is over 3 s late is still dialled.
 A line drops what has waited 2 s under overload, where a connection used to hold it. TCP callers as a whole now have up to three readers' turns.
 
+**The head start broke the bound at first.** The independent check added it up: 28.5 s for a lost site whose only way is one ordinary device's, by TCP, became 31.5 s. So a device that is enlisted in its site's search
+now gives no head start. That search has its own pace, and a few late hubs enlist nobody. `TestADeviceThatSearchesForItsSiteGivesUDPNoHeadStart` and `TestTheRoutesAreToldWhileADeviceOfALargeMeshSearchesForItsSite` each failed without it.
+No run has timed the whole 28.5 s in a large mesh. Exempting only knocks would have missed the patient dial that replaces one knock in so many. Exempting hubs that have not been heard lately would also have exempted
+every caller that moves to its next hub, which is the crowd that the head start is for.
+
 ## Options
 
 | option | why not |

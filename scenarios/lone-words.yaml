@@ -1,5 +1,5 @@
 # An admin signs a removal at a lone laptop that has no uplink, and that restarts before it has one. The hub that it links to withholds.
-# Right answer: the signature reaches the next admin's desk within seconds. This shows a known issue, and fails.
+# Right answer: the signature reaches the next admin's desk within seconds.
 version: 1
 name: lone-words
 seed: 730581
