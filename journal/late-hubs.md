@@ -88,3 +88,16 @@ I chose the sender's ration over [repeating signatures as datagrams](../experime
 A site finds such a way late once it has over 4,000 pairs of a device and a silent hub, or 1,600 by TCP. I lifted both limits. The order then came in time at a site of 70 with 30 hubs.
 But a lost site of 100 with 40 hubs took 12,000 entries in its NAT, where it takes at most 5,200. A NAT keeps an unanswered dial for 2 minutes, so any round of under 30 s holds an entry for every pair and port at once.
 A router that runs out of entries stops the whole clinic, so the limits stay.
+
+## The runs
+
+None of 12,000 fresh seeds missed `cut-off`, `leased`, `sealed` or `no-crash`. The aim was 20,000, and the machine had no room for more.
+
+| commit | seeds | `site-load` | `hub-load` | `recovery` | `nat-entries` |
+|---|---|---|---|---|---|
+| 1a65f33a | 2,600 from 3,100,000 | 197 | 20 | 9 | 4 |
+| 88174c0e | 3,200 from 3,200,000, and 6,200 from 3,300,000 | 688 | 97 | 44 | 25 |
+| both, for each 1,000 | | 74 | 9.8 | 4.4 | 2.4 |
+| [before](one-queue.md#the-runs), for each 1,000 | | 69 | 7.8 | 3.6 | 1.5 |
+
+Each budget was missed a little more often than before. The seeds differ, and each gap alone is within chance, so this neither shows nor rules out a small cost.
