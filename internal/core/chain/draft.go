@@ -141,7 +141,7 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 	for i, id := range ids {
 		switch fate := l.Fate(id, changes[i].Base, p.Parent); {
 		case has(skip, id), fate == Landed:
-		case fate == Unknown:
+		case fate == Unknown && !changes[i].OnlyRemoves(): // the roster shows whether a removal has landed
 			return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
 		default:
 			ahead := func(c roster.Change) bool {

@@ -220,3 +220,62 @@ func TestAnEditStaysBehindTheAdditionOfItsDevice(t *testing.T) {
 		t.Errorf("x is %+v, after %v", m, problems)
 	}
 }
+
+func TestAVoterThatStillWantsARemovalKeepsItsPlace(t *testing.T) {
+	w := withApprovals(t, 5, 0)
+	id := w.propose(1, w.mesh, w.remove(laptop))
+	dark, other := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(dark, id, 2)
+	w.approve(other, id, 3)
+	if pull(dark, other); !dark.Nodes()[0].Saved {
+		t.Fatal("the removal is not saved out of sight")
+	}
+	w.reject(id, 1, 2)
+	later := w.propose(1, w.mesh, w.add("later"))
+	for _, admin := range []int{2, 3} {
+		_ = w.tryApprove(admin, w.mesh, later)
+	}
+	w.sync(dark)
+	w.approve(w.mesh, "", 1, 2, 3, 4, 5)
+	w.expect("later", "-"+laptop)
+	if first := w.logged()[0]; !first.OnlyRemoves() {
+		t.Errorf("the removal is logged behind a later change\n%s", w)
+	}
+}
+
+func TestADecidedChangeWhoseHistoryIsLostHoldsUpNoOther(t *testing.T) {
+	w := withApprovals(t, 3, 0)
+	site := w.mesh.Clone()
+	w.propose(3, site, w.remove(laptop))
+	id := w.propose(1, w.mesh, w.add("landed"))
+	pull(site, w.mesh)
+	w.approve(site, id, 3) // in an opener, which outranks the entry that lands it
+	w.approve(w.mesh, id, 2)
+	w.land(w.add("head"), 1, 2)
+
+	w.loseHistory(site)
+	w.approve(w.mesh, w.propose(3, w.mesh, w.add("next")), 1, 2)
+	w.approve(w.mesh, "", 1, 2, 3)
+	w.expect("landed", "next", "-"+laptop)
+}
+
+// loseHistory leaves the mesh with no accepted entry but its head, and with what waits at some sites.
+func (w *world) loseHistory(sites ...*chain.Ledger) {
+	restored := w.mesh.Export(false)
+	restored.Past = nil
+	var err error
+	w.mesh, err = chain.Load(restored, w.org.Scope.Scheme)
+	w.must(err)
+	for _, site := range sites {
+		_, _ = w.mesh.Add(site.Pending())
+	}
+}
+
+func TestAnOpenerThatListsTheHeadCrashesNoTool(t *testing.T) {
+	w := withApprovals(t, 5, 0)
+	w.land(w.add("first"), 1, 2, 3)
+	head := w.mesh.Head()
+	w.lie(chain.Proposal{Parent: head.Hash, Term: head.Header.Slot.Term + 1, Unheld: []wire.Hash{head.Hash}, Changes: []roster.Change{w.add("next")}})
+	w.approve(w.mesh, "", 1, 2, 3, 4)
+	w.expect("first", "next")
+}

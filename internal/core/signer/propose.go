@@ -196,7 +196,7 @@ func (s *Session) openerOf(changes []*named, keeps func(*named) bool) (p chain.P
 			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id) && !toDeny[id]:
 				p.Omit = append(p.Omit, id)
-			case s.rules.Allowed(c.Change, id) && keeps(c):
+			case s.rules.Allowed(c.Change, id) && keeps(c) && (!s.untraceable(c) || !s.Droppable(a, id)):
 				carry(c)
 			default:
 				p.Drops, passed[id] = append(p.Drops, id), true

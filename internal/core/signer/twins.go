@@ -49,19 +49,42 @@ func (s *Session) aheadOf(id wire.Hash) (ids []wire.Hash) {
 	return ids
 }
 
-// demotesARemoval reports whether an opener carries a change, and leaves out a removal ahead of it that this admin has voted for and still wants.
-// The rules allow that, since the order bites anyway. But its proposer may not have seen that the two could be saved.
+// demotesARemoval reports whether an opener holds another kind of change, and leaves out a removal that this admin has voted for and still wants.
+// The rules allow that, since the order bites anyway. But its proposer may not have seen that the removal could be saved:
+// with that change behind it, or with this admin's vote after the others had taken theirs back.
 func (s *Session) demotesARemoval(n *chain.Node) bool {
 	if !n.Header.Opener() {
 		return false
 	}
-	return slices.ContainsFunc(s.leadingRemovals(), func(lead *named) bool {
-		if safety.Removed(n.Roster, lead.Remove...) || slices.Contains(n.Header.Drops, lead.id) || s.Disowned(lead.id) {
-			return false
+	others := lists.Filter(n.IDs, func(id wire.Hash) bool { return !s.held[id].removal })
+	leftOut := func(c *named) bool {
+		passed := safety.Removed(n.Roster, c.Remove...) || slices.Contains(n.Header.Drops, c.id) || s.Disowned(c.id)
+		return !passed && slices.Contains(s.Signers(c.id), s.rules.Self)
+	}
+	overtaken := func(lead *named) bool {
+		return leftOut(lead) && slices.ContainsFunc(others, func(id wire.Hash) bool { return slices.Contains(s.aheadOf(id), lead.id) })
+	}
+	return len(others) > 0 && (slices.ContainsFunc(s.leadingRemovals(), overtaken) || slices.ContainsFunc(s.disputedRemovals(n), leftOut))
+}
+
+// disputedRemovals returns the removals in the entries that an opener lists, that this admin would sign and another has rejected.
+func (s *Session) disputedRemovals(opener *chain.Node) (disputed []*named) {
+	for _, hash := range opener.Header.Lists {
+		listed := s.Ledger.Node(hash)
+		if listed == nil || listed == s.Head || listed.Header.Reseat || s.Void(&listed.Header) {
+			continue
 		}
-		behind := func(id wire.Hash) bool { return !s.held[id].removal && slices.Contains(s.aheadOf(id), lead.id) }
-		return slices.Contains(s.Signers(lead.id), s.rules.Self) && slices.ContainsFunc(n.IDs, behind)
-	})
+		for _, id := range listed.IDs {
+			if c := s.held[id].named; c.removal && len(s.Rejecters(c.Change, id)) > 0 && s.wouldSign(c) {
+				disputed = append(disputed, c)
+			}
+		}
+	}
+	return disputed
+}
+
+func (s *Session) wouldSign(removal *named) bool {
+	return s.rules.Allowed(removal.Change, removal.id) && !s.wasFalseAlarm(removal.Change, removal.id)
 }
 
 // A haul is the removals that an opener carries.
@@ -114,7 +137,5 @@ func (s *Session) leadingRemovals() (leading []*named) {
 			followed[n.Header.Parent] = true
 		}
 	}
-	return lists.Filter(leading, func(c *named) bool {
-		return s.rules.Allowed(c.Change, c.id) && !s.shelved(c) && !s.wasFalseAlarm(c.Change, c.id)
-	})
+	return lists.Filter(leading, func(c *named) bool { return s.wouldSign(c) && !s.shelved(c) })
 }

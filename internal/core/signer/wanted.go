@@ -104,6 +104,11 @@ func (s *Session) due(after *chain.Node) []*named {
 	return s.withTheirDevices(s.allowed(lists.Filter(s.wanted(after), ready)))
 }
 
+// untraceable reports whether an unsaved change may have landed before the history in hand begins, so that nobody here can sign it.
+func (b *board) untraceable(c *named) bool {
+	return !c.removal && !b.IsSaved(c.id) && b.Ledger.Fate(c.id, c.Base, b.Base().Hash) == chain.Unknown
+}
+
 // allowed returns those of some changes that this admin may sign.
 func (s *Session) allowed(changes []*named) []*named {
 	return lists.Filter(changes, func(c *named) bool { return s.rules.Allowed(c.Change, c.id) })
