@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
 )
 
 // An admin is a person with a key and the real signing tool.
@@ -392,6 +393,16 @@ func (w *world) loseAdmin() {
 	}
 }
 
+// votesAreIn reports whether a ledger shows all that the admin's record binds it to.
+func (a *admin) votesAreIn(l *chain.Ledger) bool {
+	head := l.Head().Header.Slot
+	lacks := func(b safety.Ballot) bool {
+		n := l.Node(b.Vote.Entry)
+		return b.Entry.Header.Slot.Compare(head) > 0 && (n == nil || !n.Voted(a.key()))
+	}
+	return head.Compare(a.Record.Seen) >= 0 && !slices.ContainsFunc(a.Record.Votes, lacks)
+}
+
 // restoreAdmin backs an admin's record up, or puts the backup back. Unless the
 // device at hand knows every vote that this forgets, the admin may sign twice.
 func (w *world) restoreAdmin() {
@@ -404,12 +415,7 @@ func (w *world) restoreAdmin() {
 		a.backup = a.Record.Clone()
 		return
 	}
-	l := w.read(at)
-	known := l.Head().Header.Slot.Compare(a.Record.Seen) >= 0
-	for _, b := range a.Record.Votes {
-		n := l.Node(b.Vote.Entry)
-		known = known && (b.Entry.Header.Slot.Compare(l.Head().Header.Slot) <= 0 || n != nil && n.Voted(a.key()))
-	}
+	known := a.votesAreIn(w.read(at))
 	if !known && (w.Cheats > 0 || w.Admins < 3) {
 		return
 	}

@@ -164,15 +164,16 @@ func (w *world) checkFrozen() {
 // landChange has the admins who are left do what `qmesh pending` tells them, until
 // a new change and all saved ones are accepted. It reports whether they are.
 func (w *world) landChange() bool {
-	c, stuck := w.plainChange(), 0
+	c, stuck, attended := w.plainChange(), 0, len(w.oracle.chain)
 	for round := 0; ; round++ {
 		if !w.leaderless() {
 			w.waitFor(sealLimit, w.quiet)
 		}
 		owed, _ := w.oracle.owed()
+		unattended := slices.ContainsFunc(w.oracle.chain[attended:], w.seatsAWaitingVoucher)
 		frozen := slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Frozen })
 		switch landed := w.lands(c.Networks[0].Name)() && !frozen; {
-		case landed && (owed == nil && w.quiet() || round >= sittings):
+		case landed && (owed == nil && w.quiet() && !unattended || round >= sittings):
 			return owed == nil || w.limit() == "" // what is still owed then counts as lost
 		case round >= 2*sittings || stuck >= sittings:
 			return false
@@ -184,6 +185,7 @@ func (w *world) landChange() bool {
 				w.wait(w.upTo(time.Second) + 6*w.Latency)
 			}
 		}
+		attended = len(w.oracle.chain)
 		w.followTheRunbook()
 		if stuck == 2 {
 			w.removeNewcomers()

@@ -116,7 +116,7 @@ func (w *world) restore(vouchers []*node) {
 	}
 }
 
-// recover puts back an admin's old record, as `qmesh recover` leaves it. The admin may then sign twice.
+// recover puts back an admin's old record, as `qmesh recover` leaves it. The admin may then sign twice, if that device lacks a vote which it forgets.
 func (a *admin) recover() {
 	w := a.w
 	at := one(w, w.nodes, (*node).usable)
@@ -125,8 +125,8 @@ func (a *admin) recover() {
 	}
 	w.say("%s's record is restored, and recovered at %s", a.name, at.name)
 	w.seen["recovered records"]++
-	a.Record, a.suspect, a.seenAdmins = a.backup.Clone(), true, 0
 	l := w.read(at)
+	a.Record, a.suspect, a.seenAdmins = a.backup.Clone(), a.suspect || !a.votesAreIn(l), 0
 	a.Begin(l).MarkRecovered()
 	a.keepCheckpoint(l)
 }
@@ -256,4 +256,10 @@ func (w *world) lacksHistory(voucher *node) bool {
 	floor := voucher.ledger().Floor()
 	holds := func(n *node) bool { _, held := n.ledger().Record(floor - 1); return held }
 	return floor > 0 && (!w.Restores || slices.ContainsFunc(w.members(), holds))
+}
+
+// seatsAWaitingVoucher reports whether an entry has made a voucher of a restored device, which now waits for the runbook in its turn.
+func (w *world) seatsAWaitingVoucher(e *entry) bool {
+	seated := lists.Without(e.roster.Authority().Vouchers, e.parent.roster.Authority().Vouchers)
+	return w.Restores && slices.ContainsFunc(w.members(), func(n *node) bool { return slices.Contains(seated, n.key) && n.unproven() })
 }

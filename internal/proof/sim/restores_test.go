@@ -68,9 +68,21 @@ func TestSeedsWithRestoresThatOnceFailed(t *testing.T) {
 		130008256: "a snapshot left out an entry that was not on the disk yet, but not its approvals",
 		130010860: "the admins had recovered at a removed device, which alone held the newest entries",
 		130006146: "a restored record voted after a rejection that it had read at the device",
+		130017046: "a removal's voter signed an opener that left it out, from the other voter, who had taken it back",
+		140003553: "a removal that was older than the history left stopped every opener",
+		130016808: "the last entry made a voucher of a restored device",
 	} {
 		if r := runRestores(seed, nil); r.Failure != nil {
 			t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
+		}
+	}
+}
+
+// In each, no member has an accepted entry that shows whether a change has landed.
+func TestKnownIssueLostHistoryLosesAChangeOrStopsTheLog(t *testing.T) {
+	for seed, broken := range map[uint64]Promise{130013824: NeverLost, 140000502: Recovers, 130013405: Recovers} {
+		if r := runRestores(seed, nil); r.Failure == nil || r.Failure.Promise != broken {
+			t.Errorf("seed %d no longer breaks %s (%v): take it out of the known issues", seed, broken, r.Failure)
 		}
 	}
 }
