@@ -19,6 +19,9 @@ Linking to every hub while a laptop holds anything that waits needs no note, but
 The mark goes once nothing waits, or M linked peers (and at least two) give the same digest as the device. Those digests were sent already, so a device with no mark does no more work, and nor do its hubs.
 `TestALoneDeviceWantsAllItsHubsUntilEnoughHoldWhatWasSignedAtIt` failed without the rule. A device that reaches fewer than M hubs keeps its links to those for as long as anything waits.
 
+**That first fix missed reports,** which come by no import and are in no digest. The independent check still lost one of four, although `TestLoneLaptopsDoTheAdminsWork` had passed once with `-liar`.
+A report names its reporter, so it needs no mark: a lone device links to all its hubs until its own report is closed. At most 1,024 are open at once. `TestALoneDeviceWantsAllItsHubsWhileItsOwnReportIsOpen` failed without that.
+
 ## A gateway among congested hubs
 
 `Linker.hasRoom` spares a hub that is or was lately congested the handshake of any device that has another link. That other link may be to a liar.

@@ -283,3 +283,21 @@ func TestALoneDeviceWantsAllItsHubsUntilEnoughHoldWhatWasSignedAtIt(t *testing.T
 		t.Error("it wants them all again after a restart")
 	}
 }
+
+func TestALoneDeviceWantsAllItsHubsWhileItsOwnReportIsOpen(t *testing.T) {
+	m := newMesh(t, 3, 4)
+	hub, reporter, other := m.start(gateway(1)), m.start(laptop(2, 1)), m.start(laptop(2, 2))
+	reporter.mustReport(laptop(3, 1))
+	m.run(time.Second, nil)
+	reporter.crash()
+	reporter.boot()
+	for _, lone := range []*device{reporter, other} {
+		lone.Survey(lone.time(), lease.Surroundings{Sources: []wire.Key{hub.key}})
+		m.link(lone, hub)
+	}
+	if m.run(time.Hour, nil); !reporter.view.Attended || other.view.Attended {
+		t.Fatal("the reporter counts on one hub, or another device does not")
+	}
+	hub.take(m.order(laptop(3, 1)))
+	m.await("the removal ends that", time.Minute, func() bool { return !reporter.view.Attended })
+}

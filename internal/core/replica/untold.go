@@ -34,6 +34,8 @@ func (r *Replica) reviewUntold() {
 }
 
 // mustTellHubs is false on a LAN, where a device has several links anyway.
+// No digest shows who holds a report, so the device's own counts until it is closed.
 func (r *Replica) mustTellHubs() bool {
-	return r.untold && r.v.around != nil && len(r.v.around.Nearby) == 0
+	alone := r.v.around != nil && len(r.v.around.Nearby) == 0
+	return alone && (r.untold || r.v.book != nil && r.v.book.AwaitsAnswer())
 }

@@ -189,6 +189,11 @@ func (b *Book) Waiting() (open []Report) {
 	return open
 }
 
+// AwaitsAnswer reports whether one of this device's own reports is open.
+func (b *Book) AwaitsAnswer() bool {
+	return slices.ContainsFunc(b.open, func(e *Entry) bool { return e.Report.Claim.Reporter == b.facts.Self })
+}
+
 // About returns the reports on a device, open or not, and the dismissals of any.
 func (b *Book) About(device wire.Key) (found []Report, dismissals []Dismissal) {
 	for _, e := range slices.Concat(b.closed, b.open) {
