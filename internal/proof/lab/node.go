@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -108,6 +109,9 @@ func (n *node) start() error {
 	if err != nil && p.doomed.Load() { // by KillHeld
 		return err
 	} else if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) {
+			p.quit()
+		}
 		n.kill()
 		n.lab.note(record.Event{Kind: record.Unstarted, Device: n.Name, Text: err.Error()})
 		return fmt.Errorf("%w: %w", errUnstarted, err)
@@ -189,6 +193,20 @@ func (p *process) callWithin(patience time.Duration, method string, args, reply 
 		return call.Error
 	case <-time.After(patience):
 		return fmt.Errorf("no answer to %s in %v: %w", method, patience, context.DeadlineExceeded)
+	}
+}
+
+// quitPatience is how long a process has to write out its stacks.
+const quitPatience = 20 * time.Second
+
+// quit has a process that does not answer end with its stacks in its log. One that is paused may outlast that.
+func (p *process) quit() {
+	p.doomed.Store(true)
+	if p.cmd.Process.Signal(syscall.SIGQUIT) == nil {
+		select {
+		case <-p.ended:
+		case <-time.After(quitPatience):
+		}
 	}
 }
 

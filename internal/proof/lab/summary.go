@@ -26,6 +26,9 @@ const SummaryDir = "summary"
 // The most bytes of a summary, of the end of one log in it, and the most slow devices whose logs it has.
 const maxSummary, maxLogEnd, maxSlowLogs = 220_000, 24 << 10, 8
 
+// quitLine comes before the stacks of a process that has been told to quit. A summary has maxStacks bytes of them.
+const quitLine, maxStacks = "SIGQUIT: quit\n", 64 << 10
+
 // summarise writes a machine's report, load and logs, and as many of its profiles as there is then room for.
 // With no report yet, it gives the times of the bars.
 func summarise(o Options, own *record.Record, report *check.Report) error {
@@ -113,7 +116,7 @@ func loadTable(events []record.Event) string {
 	return table.String()
 }
 
-// logDigest counts the messages of each role, and has the ends of the logs of the slowest devices and of the hubs, and the stacks of stuck readers.
+// logDigest counts the messages of each role, and has the ends of the logs of the slowest devices and of the hubs, and the stacks of stuck readers and daemons.
 func logDigest(o Options, here []record.Device, slowest []string) string {
 	message := regexp.MustCompile(`level=\S+ msg=("[^"]{0,100}|\S+)`)
 	counts, ends := map[string]int{}, map[string][]byte{}
@@ -126,6 +129,9 @@ func logDigest(o Options, here []record.Device, slowest []string) string {
 		if _, rest, found := bytes.Cut(text, []byte(device.StuckFrom)); found {
 			stacks, _, _ := bytes.Cut(rest, []byte(device.StuckTo))
 			stuck = append(stuck, fmt.Sprintf("\n== stuck: %s\n%s", d.Name, stacks))
+		}
+		if _, stacks, found := bytes.Cut(text, []byte(quitLine)); found {
+			stuck = append(stuck, fmt.Sprintf("\n== stuck: %s\n%s", d.Name, stacks[:min(len(stacks), maxStacks)]))
 		}
 		if ends[d.Name] = text[max(0, len(text)-maxLogEnd):]; d.Role == record.Hub {
 			hubs = append(hubs, d.Name)

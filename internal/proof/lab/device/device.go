@@ -97,8 +97,13 @@ type Pipe struct {
 
 // Serve runs a device until its standard input ends, and then shuts it down.
 func Serve() error {
+	calls, err := input()
+	if err != nil {
+		return err
+	}
+	defer calls.Close()
 	d := new(Device)
-	err := d.answer(os.Stdin, os.Stdout)
+	err = d.answer(calls, os.Stdout)
 	if d.recorder != nil {
 		defer d.recorder.flush()
 	}
