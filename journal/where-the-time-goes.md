@@ -10,9 +10,69 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 4. Is the co-op of 9,800 any worse with listed hubs, in calm and under its own faults? Its daemons need about 100 GiB and more than 32 cores, so that takes the 35 machines that its earlier figures came from. A first try was spoilt by hosts that took up to 60% of a machine, so the second picks its 35 from 44.
 5. Once hubs have budgets and the reader of removals waits for nothing, do 100,000 keep the 30 s when three wide hubs die? The runs of 30,000 never broke it, since their wide hubs have a third of the callers. So that takes 256 machines again.
 6. Do the round's last changes to hubs and TCP keep that, and do they end the silences at sites with only TCP? Both act only among many callers, so that is one more run of the same size.
-7. In both of those runs the last devices were on a few full machines, and no more machines can be had. Is that tail the machines' or the product's? 30,000 daemons on 128 machines have half as many on each core, so they can tell.
+7. In both of those runs the last devices were on a few full machines, and no more machines can be had. Is that tail the machines' or the product's? 30,000 daemons on 128 machines are less crowded, so they may tell.
 
-## The table
+## Where it stands
+
+This is `health-system-short` at 29f87fb4: 100,001 real daemons with about 14,000 flows, on the 236 fastest of 256 machines. [The reports](runs/) have each role's figures. The limits are counted [below](#the-first-run).
+
+| phase | the limit | half | 90% | 99% | the last | the last, with cores to spare |
+|---|---|---|---|---|---|---|
+| start: the first process to a device's lease | 17 s | 18.5 s | 33.0 s | 41.1 s | 58.5 s | |
+| in calm: the deciding signature to a hub's bar | 0.03 s | 0.076 s | 0.080 s | 0.085 s | 0.10 s | |
+| to any device's bar | 0.35 s | 0.15 s | 0.32 s | 0.52 s | **3.3 s** | 1.6 s |
+| to the accepted entry | | 2.1 s | 2.8 s | 3.9 s | 28 s | |
+| under faults: to any device's bar | 0.35 s | 0.17 s | 0.35 s | 0.62 s | **over 30 s** | 0.95 s |
+| to the accepted entry | | 2.2 s | 3.2 s | 7.2 s | 34 s | |
+| a flow's longest silence | | 0.30 s | 1.0 s | 3.6 s | **24 s** | |
+
+"With cores to spare" leaves out the fifth of the bars whose machine was full, or lost much to its host, while the order travelled. That flatters the column, since a slow bar has more time to meet such a second. One removal came just after the faults, and took 6.9 s. The lab counts it as calm, and its bars are in the calm percentiles.
+Up to the 90%, a device in calm spent 2 ms computing, 10 ms waiting for a core, 95 ms on the wire and 43 ms waiting for others. Under faults those were 2, 11, 100 and 54 ms.
+
+Three runs show what the work on [late hubs](late-hubs.md), [a hub's work](work-for-each-caller.md), [walled sites](walled-sites.md) and [the reader of removals](bugs/the-reader-of-removals-waits-for-the-node.md) gained together. Each had other machines, so the tails cannot be compared.
+
+| | 6c0b2511, before | 863d023d | 29f87fb4 |
+|---|---|---|---|
+| taken by the machines' hosts, on average | 9% | 9% | 5% |
+| calm: 99% of the bars | 0.67 s | 0.70 s | 0.52 s |
+| calm: the last bar, in the median and the worst removal | 2.5; 4.8 s | 7.7; 10.9 s | 1.4; 3.3 s |
+| faults: 99% of the bars | 3.1 s | 0.98 s | 0.62 s |
+| faults: the last bar, with cores to spare | 3.2 s | 3.9 s | 0.95 s |
+| faults: the last bar of all | over 30 s | 14.7 s | over 30 s |
+| breaches of `cut-off`; of `tunnels` | 9; 330 | 0; 56 | 5; 15 |
+| faults: half the devices have the entry | 7.8 s | 2.5 s | 2.2 s |
+| a flow's longest silence, at the 90% and the 99% | 3.4; 13 s | 1.8; 6.5 s | 1.0; 3.6 s |
+| faults: a hub's mean cores and Mbit/s | 0.54; 10.7 | 0.23; 5.3 | 0.19; 4.8 |
+| the largest hub's peak memory | 1,013 MiB | 840 MiB | 580 MiB |
+
+**The hubs no longer collapse, and the verdict is still a failure.** All five late cut-offs were at one gateway, which restarted on a machine that lost 48 to 57% to its host. The ten longest silences were each within one LAN, at three sites of that machine.
+
+**Is the tail the machines'?** I ran 30,000 daemons on 128 machines, with about 300 on a machine instead of 440 to 500. Every check passed, but hosts took 12% on average and 63% of one machine, so the answer is incomplete.
+In calm the last bar came at 0.93 s in the median removal, and at 4.8 s in the worst. Under faults it came at 13.6 s, on that one machine. With cores to spare, the last came at 0.64 s in calm and 0.73 s under faults.
+So the devices on healthy machines met both targets in that run, and missed only the calm one among 100,000. But no run has had only healthy machines.
+
+**What stands in the way,** in order:
+
+1. The measurement. A test of six seconds does not find the machines whose hosts take cores later, and one such machine in 236 sets the worst case.
+2. [The 30 ms that a removal costs a laptop](cost-of-a-removal.md), which is what fills such a machine. Its limit is about 6 ms, and no one part of the rest is large.
+3. A gateway that restarts must load 100,000 members before it hears any order.
+4. Silences of about 3 s in a tenth of the largest site's flows, which I have not traced.
+
+### The co-op
+
+| 9,800 daemons on 35 machines | median cut-off | worst | before listed hubs |
+|---|---|---|---|
+| `co-op-rural`, at 5708f77d | 0.43 s | 0.82 s | 0.39; 0.52 s |
+| `co-op-rural-faults`, at 29f87fb4 | 0.75 s | 3.9 s | 0.41; 3.2 s |
+
+**The co-op is slower than it was,** though those are single runs, on other machines whose hosts took 7 and 14%. I suspect [the hubs' turns](taking-turns.md), which make each lost copy cost 0.12 s, and have not measured that alone.
+One removal under faults took 3.4 s on a healthy machine, at a satellite site whose gateway was down, just as a region was cut off. One flow between two sites with hard NATs was silent for 23 s, while NATs were changing address. I have not traced either.
+The run failed `resume`, because one of 329 restarts got no answer for a minute.
+
+Two more runs of the faults came before it. In the first, hosts took up to 60% of the admins' machine: the median was 2.4 s, the worst 7.2 s, and two flows had outages.
+The second had not ended on five machines when my own time limit cut it off, and left no record. I had put two scenarios into one command, and saved nothing until each was over.
+
+## The first run
 
 This is one run of `health-system-short` at 6c0b2511: 100,001 real daemons, with about 14,000 flows. Twelve removals came in calm, and nine while three wide hubs, 74 gateways and a server failed.
 I took 256 virtual machines of 8 cores, and left out the 16 that were slowest in a test of four seconds. That put 61 daemons on each shared core.
