@@ -182,10 +182,68 @@ The replacements were less strict. One bounded only the mean over all clients, w
 `TestAServerThatIsBehindAsksEachClientOnceASecondAtMost` now bounds each client, at ten packets a second. The product passes, and fails if the server's longest pause is 0.8 s.
 One case is no longer bounded: a server that reads no probes at all, or runs 66a9f5b0, asks ten times a second for 3 s, within its budget of questions.
 
-### Not covered
+### Not covered then
 
-- Lying vouchers together with passkeys, codes, the sync or 66a9f5b0. Only the lab has liars, and only the stories have those. There a hub can only die, pause or go back to an old disk.
+- Lying vouchers together with passkeys, codes, the sync or 66a9f5b0. The next check took that up.
 - A hub that is short of processor time among thousands of callers, and so its limit of 50 dials a second. Only thin uplinks made hubs late.
 - LDAP, a real browser, a restored agent's own files, and a stolen code that reaches only a lying hub.
 - The handshake with the first probes and the relays of leases had no story of their own. Every start and renewal used them.
 - The scripts of earlier releases' bugs.
+
+## Liars in the stories, rations, and logs of 16,000
+
+A model that had written none of it checked what changed after 4430c399: the reader of removals, late hubs, rations, the line for TCP, resting callers, the cache of members' keys, the sync's alert and `access`.
+The meshes had 15 to 38 daemons on eight cores. Most ran at idle priority beside the whole of CI, so the times show safety, and are no measure of speed.
+
+**A liar in every story.** New stories with liars would each have met one feature. So `-liar` adds a fourth hub to any story of `-fleet`, and two honest vouchers to keep the quorum.
+That hub is the shipped program with the lab's lies patched in: it grants any lease, backs any ballot and passes on no news. A story fails if nobody asked it anything.
+
+| promise | story or scenario | result |
+|---|---|---|
+| Passkeys, codes, the sync, large removals, trains and a mesh half on 66a9f5b0 keep their promises beside a liar | seven stories with `-liar` | held |
+| A lone laptop can report and sign, and a liar delays news only by seconds | `TestLoneLaptopsDoTheAdminsWork` with `-liar`; `scenarios/lone-words.yaml` | **[false](bugs/one-link-to-a-liar-hides-what-waits.md#a-lone-laptop)** for what was made offline before a restart. Fixed since |
+| Signatures meet at overfull hubs, past M−1 liars | `scenarios/rations-and-liars.yaml` | **[false](bugs/one-link-to-a-liar-hides-what-waits.md#a-gateway-among-congested-hubs)** once the honest hubs have restarted. Open. With no liar, a removal got past three restarted hubs |
+| A removal disturbs no other tunnel | `scenarios/shared-ration.yaml` | **false, and new.** See below |
+| Cut off in 30 s in a log of 16,000, past liars, starved hubs, floods, lost UDP and old disks | `large-and-late`, `large-flood`, and `split-hubs`, `stolen-hub` and `lone-leases` at that size | held, in 5.0 s at worst |
+| the same through 116 faults | `large-churn` | held, in 18 s |
+| A stopped sync raises an alert on time, and a rename removes nobody | `TestAStoppedSyncAndARename`, with `-liar`, old disks and a refused list between | held |
+| `access` answers as it did | the same story compares it with who was heard. Sixteen answers about a history of 16,000 members were compared with those of 4430c399 | equal, but for the time of day |
+
+### A ration that starved the honest
+
+A thief flooded a thin relay, and was removed. The hub then told it of no ration, so it sent at its full rate and kept the downlink full. The hub halved every ration down to 4 kB a second.
+A server with twelve relayed clients got 0 to 4% of its packets through, and was silent for 27 s, while the way back lost only a third. At 4430c399 the same flows got 69 to 100%, in one run.
+The author's fix lifts a ration that leaves its hub full.
+
+**The scenario is weak evidence for that fix.** It starves the server only if the thief floods the same hub. It failed in one run of three before the fix, and in one of four after it.
+In that last run the server got 17 to 48% through, and one flow was silent for 11 s, just as the hub tried a ration. The known issues say so.
+A variant with one hub did not separate the builds, since even 4430c399 failed it on the flood's own losses. There the longest silence was 2.3 s at 4430c399, 21 s before the fix and 8.7 s after it.
+`TestARationThatFreesNothingIsLifted` is the better test. In two of those seven runs, the five approvals crossed, and the removal was in force but needed one more vote to be logged, as `pending` said.
+
+### Whether they can fail
+
+A build that kept its cache of members across entries, in large logs only, failed `large-and-late` by both judges. One that raised the alert 40 s late, and one that removed a renamed owner's device, each failed the new story.
+The liar has been seen to matter only in the story that the product failed. `large-churn` and `large-flood` have not run on a spoilt build.
+
+Three failures were the checks' own. The new story first gave up before the alert was due, and then expected a webhook to post an alert's end, which nothing promises. A scratch scenario removed the desk at which its admin signed.
+
+### The shorter manual
+
+Against 4430c399, every limit is still on its page or in the guide that it concerns. Two promises had lost words, and have them back: the guards' exceptions, and the bound after a heal.
+The head start of UDP took the longest bound to 31.5 s in a mesh of over 15,000. That was by the formula, with no run. A device that searches for its site now gives no head start, which only unit tests have shown.
+
+### After the last fixes
+
+The first fix for the lone laptop covered signatures, and missed reports, which the story with `-liar` had happened to pass. With four laptops that report and four that sign, one report stayed hidden in each of two runs. A second fix followed.
+
+At eeac1969, those eight were all heard within 3 s of the uplink's return. The eight earlier stories of `-fleet` passed, and so did three of them and the new one with `-liar`.
+`large-and-late`, `large-flood`, `large-churn` and `lone-words` passed, and the slowest cut-off took 17 s. `shared-ration` failed, as above. `rations-and-liars` was not played again.
+
+Shortly before, 23 of the 25 scripts of the previous release's bugs held. One of the others follows a recipe that the manual has replaced, and one does not give the tag that a remote `why` now needs. Neither was refitted.
+Of some 340 scripts of older bugs, only 35 were run, and they held.
+
+### Not covered
+
+- A hub's allowance of checks, and its 2,048 places for TCP. Both need hundreds of live callers.
+- Senders of 66a9f5b0 at a hub that rations, and a liar that runs that release or lies only about codes.
+- LDAP, a real browser, and a restored agent's own files.
