@@ -753,3 +753,55 @@ The present code has not been measured against these targets. [The journal](figu
 | a report of a theft reaches every device | `'Report$'`, in `e2e/desks` | 2 s |
 | changes that no admin has to sign twice | [a simulated month](approving-once.md#a-month-of-changes) | **99 in 100** |
 | commands behind a long queue of changes | `Backlog`, in `internal/people/cli` | 0.1 s to look, and 0.15 s to sign |
+
+## Measuring the page again
+
+Everything here is from the EPYC machine of 32 cores, in turn with 66a9f5b0. [Performance](../docs/reference/performance.md) has the runs that are not repeated here.
+
+### The host's other tenants
+
+The worse runs mostly coincide with time that the host took from the machine. The run of `cutoff 1000` whose worst was 432 ms belongs to a round that waited 943 core-seconds for the host, where others waited 3 to 112. Its floor rose too, from 24 ms to 38.
+The second round at 9cc8f3a7 waited 654, and the first round of the small swarms 1,573. That one reached my own time limit: `health-system-leavers` stopped with three devices still to bar the thief. The one run of `start-of-100000` waited 1,619.
+
+### Earlier runs of the same cases
+
+| | commit | measured | 66a9f5b0 |
+|---|---|---|---|
+| `cutoff 1000`, in turn with the baseline: median; worst | 8d3fcf57 | 30, 31, 33; 54, 49, 58 ms | 32, 31, 32; 98, 47, 49 ms |
+| `burst`: signed in time | 8d3fcf57 | 90 | |
+| `mass-removal` on 8 cores: the 5,000 | 9cc8f3a7 | 1.7, 2.9, 2.3 s | 1.3, 1.2, 1.4 s |
+| the theft behind it, which failed the scenario's 1 s in all six runs | 9cc8f3a7 | 1.4, 1.7, 1.3 s | 1.2, 1.4, 1.3 s |
+| a join among 100,000, on 8 cores | 9cc8f3a7 | 5.0, 13.9, 5.8 s | 2.7, 2.5, 5.5 s |
+| the cut-off in `reach/hubs-die-at-peak` | 9cc8f3a7 | 0.48, 0.53, 0.48 s | 0.43, 0.42, 0.42 s |
+| `retired-tablets`, on 12 cores | 9cc8f3a7 | 0.78, 0.86, 0.73 s | |
+
+I took both the join and the removal of 5,000 for regressions. On 16 cores the join was level, and **the removal was still 1.6 times slower.** It takes longer on fewer cores, so processor time is my guess. It is not traced.
+`reach/leavers-fill-a-ships-uplink` failed in all three runs of 66a9f5b0, and passed in all three at 9cc8f3a7.
+
+### Single changes
+
+| | before | after |
+|---|---|---|
+| `access` for the present, from 4430c399 to 2c0d26bd | 1.07, 0.74, 0.95 s | 0.57, 0.52, 0.41 s |
+| for yesterday | 8.7, 9.0, 6.1 s | 5.6, 4.7, 4.4 s |
+| for yesterday, from a file | 7.4, 7.6, 6.5 s | 7.4, 5.2, 6.0 s |
+| for a month | 9.0, 10.7, 7.8 s | 10.1, 7.0, 7.4 s |
+| the longest silence in `reach/dispatch-600`, from 963b82b7 to 1ee5d431. No gain is shown, and only the last run passes | 5.0, 3.5, 3.5 s | 3.5, 5.0, 3.0 s |
+
+### The data path on two machines
+
+Tuned Nebula could be run only on the busy Intel machine, so the page gives that one. These are from the EPYC machine, at the earlier 4430c399.
+On Intel, several cores gained 1.1 to 1.6 over 66a9f5b0. I did not find whether the machine or the commit makes the difference.
+
+| | cores at each end | Gbit/s | times 66a9f5b0 |
+|---|---|---|---|
+| one stream | 1 | 4.8, 5.6, 5.5 | 1.03, 0.96, 1.02 |
+| one stream | 3 | 7.4, 9.5, 8.4 | 1.03, 1.12, 0.97 |
+| one stream | 4 | 6.9, 7.5, 7.4 | 0.96, 1.01, 0.95 |
+| four streams | 3 | 8.8, 8.9, 10.8 | 1.14, 1.12, 1.01 |
+| no GRO | 1 | 1.4, 1.3, 1.3 | 0.90, 0.97, 0.99 |
+| through a relay | 2 | 3.2, 3.7, 3.5 | 1.05, 1.10, 1.02 |
+| 200 uneven peers | 1 | 1.9, 1.5, 2.4 | 1.47, 1.14, 2.15 |
+| requests and responses | 1 | | 0.91, 1.02, 0.97 |
+
+There, 24 MiB took 18, 19 and 20 s at 1% loss, and 23, 22 and 22 s with the loss in bursts. The first byte to a known address took 1.8 s in all three runs, as it does in 66a9f5b0.
