@@ -126,6 +126,7 @@ func (s *Alerts) Receive(from wire.Key, a Alert) error {
 		s.held = append(s.held, h)
 	}
 	h.from, h.unsent = from, true
+	s.host.KeepAlert(a)
 	s.judge(h, a)
 	return nil
 }
@@ -146,7 +147,7 @@ func (s *Alerts) LinkUp(peer wire.Key) {
 	}
 }
 
-// Step stores and passes on what is new, and returns when it next has work.
+// Step passes on what is new, and returns when it next has work.
 func (s *Alerts) Step(now time.Duration) time.Duration {
 	s.held = lists.Filter(s.held, s.stands)
 	wake := pace.Never
@@ -157,7 +158,6 @@ func (s *Alerts) Step(now time.Duration) time.Duration {
 		if h.unsent && now < h.sendAt {
 			wake = min(wake, h.sendAt)
 		} else if h.unsent {
-			s.host.KeepAlert(h.Alert)
 			for _, peer := range lists.Without(s.host.Links(), []wire.Key{h.from}) {
 				s.host.SendAlert(peer, h.Alert)
 			}

@@ -96,6 +96,21 @@ func TestADelegateThatFallsSilentIsAnAlertEvenAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAnAlertThatWaitsToBeSentOutlastsARestart(t *testing.T) {
+	l := newListener()
+	for i, text := range []string{"first", "second"} {
+		if err := l.alerts.Receive(feed, l.alert(chaintest.Helpdesk, int64(i+1), text)); err != nil {
+			t.Fatal(err)
+		}
+		l.alerts.Step(time.Duration(i))
+	}
+	l.alerts = NewAlerts(l)
+	l.alerts.Resume()
+	if l.alerts.LinkUp(spare); !slices.Equal(l.got[spare], []string{"first", "second"}) {
+		t.Errorf("its neighbour got %q", l.got[spare])
+	}
+}
+
 func TestOnlyADelegateRaisesAnAlert(t *testing.T) {
 	l := newListener()
 	altered := l.alert(chaintest.Helpdesk, 1, "true")
