@@ -187,3 +187,18 @@ func TestALongListOnItsWayDrawsNoMoreLinks(t *testing.T) {
 		t.Error("the gateway tried no other hub, though its own brought nothing")
 	}
 }
+
+func TestAnAskWithAnyNumberOfBarredKeysIsAnswered(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 2, 1, 1)
+	d, asker := w.devices[0], w.devices[1]
+	d.sign()
+	w.pass(time.Minute)
+	for bit := range 63 {
+		w.pass(timing.Prompt)
+		d.Receive(w.Now(), asker.key, Message{Kind: Ask, Flags: Linked, Digest: d.held.Digest() ^ 1<<bit})
+		if !slices.ContainsFunc(d.Drain().Sends, func(s Send) bool { return s.Message.Kind == Answer }) {
+			t.Errorf("an ask with bit %d of the digest flipped got no answer", bit)
+		}
+	}
+}

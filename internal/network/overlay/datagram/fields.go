@@ -17,22 +17,22 @@ const (
 	sumMask = 1<<sumBits - 1
 )
 
-// DigestOf returns a view's.
-func DigestOf(v *view.View) Digest {
+// TallyOf returns a view's.
+func TallyOf(v *view.View) Tally {
 	logged := v.Roster.Removals()
-	d := Digest(1<<63 | logged.Count<<sumBits | logged.Sum&sumMask)
+	d, barred := Digest(1<<63|logged.Count<<sumBits|logged.Sum&sumMask), int(logged.Count)
 	for key := range v.Barred { // in any order, since it is a sum
 		if _, logged := v.Roster.Removed(key); !logged {
-			d = d.add(key)
+			d, barred = d.add(key), barred+1
 		}
 	}
 	for key := range v.Suspended {
 		d = d.mix(key)
 	}
 	if v.Frozen { // so that a proof is repaired as an order is
-		d = d.add(wire.Key{})
+		d, barred = d.add(wire.Key{}), barred+1
 	}
-	return d
+	return Tally{Digest: d, Barred: barred, Members: v.Roster.Len()}
 }
 
 func (d Digest) add(key wire.Key) Digest {
@@ -59,9 +59,6 @@ func PartOf(barred, suspended []wire.Key) (part Digest) {
 func (d Digest) Less(part Digest) Digest {
 	return 1<<63 | (d>>sumBits-part>>sumBits)<<sumBits | (d-part)&sumMask
 }
-
-// Beyond returns how many more keys d stands for than other.
-func (d Digest) Beyond(other Digest) int { return int(int16(d>>sumBits - other>>sumBits)) }
 
 // A Turn is a hub's place among those that send one caller its orders. The zero Turn is that of its only hub.
 type Turn struct {

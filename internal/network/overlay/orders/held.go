@@ -56,8 +56,8 @@ type Held struct {
 	orders   []*order
 	newestAt time.Duration
 
-	// digest is that of digested.
-	digest   datagram.Digest
+	// tally is that of digested.
+	tally    datagram.Tally
 	digested *view.View
 	// lacks holds what some other digests lack of it.
 	lacks map[datagram.Digest]lack
@@ -72,9 +72,15 @@ func NewHeld(ev *event.Context) *Held { return &Held{ev: ev, newestAt: event.Lon
 // Digest is this device's. It is worked out when first needed after a change, off an order's path.
 func (h *Held) Digest() datagram.Digest {
 	if v := h.ev.View; v != h.digested {
-		h.digested, h.digest, h.lacks = v, datagram.DigestOf(v), nil
+		h.digested, h.tally, h.lacks = v, datagram.TallyOf(v), nil
 	}
-	return h.digest
+	return h.tally.Digest
+}
+
+// gap returns where this device stands beside another's digest.
+func (h *Held) gap(theirs datagram.Digest) datagram.Gap {
+	h.Digest()
+	return h.tally.Compare(theirs)
 }
 
 // Agreed returns the keys that are noted as having shown that digest. The caller may add to it and delete from it.

@@ -91,7 +91,7 @@ func isRising(o *order) bool { return o.rising }
 // the newest first, and the rest in a new order each time, so that every one gets its turn.
 func (h *Held) guess(theirs datagram.Digest) []*order {
 	var orders []*order
-	least := h.Digest().Beyond(theirs) + 2
+	least := h.gap(theirs).Lead + 2
 	for _, o := range slices.Backward(h.orders) {
 		if len(orders) < least || h.ev.Now-o.at < timing.Recent {
 			orders = append(orders, o)

@@ -69,8 +69,8 @@ func NewRepairer(ev *event.Context, table *peers.Table, list *hubs.List, held *H
 
 func (r *Repairer) agrees(p *peers.Peer) bool { return p.Said.Digest == r.held.Digest() }
 
-// lead is how many more keys this device has barred than a peer.
-func (r *Repairer) lead(p *peers.Peer) int { return r.held.Digest().Beyond(p.Said.Digest) }
+// lead is how many more keys this device may have barred than a peer.
+func (r *Repairer) lead(p *peers.Peer) int { return r.held.gap(p.Said.Digest).Lead }
 
 // Differs reports whether a peer's last answer had another digest.
 func (r *Repairer) Differs(p *peers.Peer) bool { return r.repairs.Read(p.Slot).repeats > 0 }
@@ -134,7 +134,7 @@ func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 	if r.ev.Now-state.tradedAt < r.tradeGap() {
 		return
 	}
-	if r.held.Digest().Beyond(theirs) > ManyKeys {
+	if r.held.gap(theirs).Lead > ManyKeys {
 		if orders = r.besideList(state, theirs, orders); len(orders) == 0 {
 			return
 		}
@@ -150,7 +150,7 @@ func (r *Repairer) owed(to wire.Key, theirs datagram.Digest) (orders []*order, m
 	switch l := r.held.lackOf(theirs); {
 	case l.exact:
 		return l.orders, len(l.orders)
-	case theirs.Beyond(r.held.Digest()) <= 0:
+	case r.held.gap(theirs).Side() != datagram.Behind:
 		return r.held.guess(theirs), Guesses
 	case r.hubs.HasOffSite(to):
 		return r.held.unseenIn(theirs, isRising), Guesses
@@ -209,7 +209,7 @@ func (r *Repairer) Chase(p *peers.Peer, theirs datagram.Digest) {
 // TakeAsk notes the digest in an ask. A source that is ahead is checked, in case the order does not follow.
 func (r *Repairer) TakeAsk(p *peers.Peer, theirs datagram.Digest) {
 	p.Said.Digest = theirs
-	if ahead := theirs != 0 && theirs.Beyond(r.held.Digest()) > 0; ahead && p.Role == peers.Source {
+	if ahead := theirs != 0 && r.held.gap(theirs).Lag > 0; ahead && p.Role == peers.Source {
 		r.peers.Recheck(p, r.ev.Now+timing.Round)
 	}
 }
@@ -250,7 +250,7 @@ func (r *Repairer) awaitsList(p *peers.Peer) bool {
 	switch {
 	case r.hubs.HasSelf():
 		return !r.hubs.Has(p.Key) && r.lead(p) > ManyKeys
-	case !r.hubs.Has(p.Key), p.Said.Digest.Beyond(r.held.Digest()) <= ManyKeys, r.ev.Now-r.repairs.Read(p.Slot).differsAt >= timing.Pass:
+	case !r.hubs.Has(p.Key), r.held.gap(p.Said.Digest).Lag <= ManyKeys, r.ev.Now-r.repairs.Read(p.Slot).differsAt >= timing.Pass:
 		return false
 	}
 	return slices.ContainsFunc(r.hubs.Others(), func(hub *peers.Peer) bool { return hub.Linked() && hub.Said.Digest == p.Said.Digest })
@@ -267,7 +267,7 @@ func (r *Repairer) SettleRecheck(p *peers.Peer) {
 func (r *Repairer) Abreast(sources []*peers.Peer) bool {
 	answered := func(p *peers.Peer) bool { return p.Answering() && !r.peers.Owes(p, 1) }
 	ahead := func(p *peers.Peer) bool {
-		return p.Answering() && !r.agrees(p) && p.Said.Digest.Beyond(r.held.Digest()) >= 0
+		return p.Answering() && !r.agrees(p) && r.held.gap(p.Said.Digest).Side() != datagram.Ahead
 	}
 	return slices.ContainsFunc(sources, answered) && !slices.ContainsFunc(sources, ahead)
 }
