@@ -50,6 +50,25 @@ func (w *world) expectReseated(want bool) {
 	}
 }
 
+func TestNoReseatIsConfirmedOnTrustWhileAVoucherThatItKeepsIsSilent(t *testing.T) {
+	w := bereft(t, 3)
+	ids := w.split([]int{1}, []int{2})
+	for admin := 1; admin <= 3; admin++ {
+		w.must(w.begin(admin, w.mesh).Approve(w.item(ids[0]), w.item(ids[1])))
+	}
+	old := w.mesh.Roster().Authority().Vouchers
+	w.destroyed, w.unheard = true, old
+	c := w.begin(3, w.mesh).Reseating([]wire.Key{w.org.Key("clinic-1-device-1"), old[0]})
+	_, _ = w.tryPropose(3, w.mesh, signer.Proposal{Change: c, Reseat: true})
+	if w.persist(1, 2, 3); w.mesh.Head().Header.Position > 0 {
+		t.Fatalf("the silent voucher may have accepted either side of the race\n%s", w)
+	}
+	w.unheard = old[1:]
+	if w.persist(1, 2, 3); len(w.mesh.Roster().Authority().Vouchers) != 2 {
+		t.Fatalf("the voucher has answered, and the reseat still waits\n%s", w)
+	}
+}
+
 func TestReseatNeedsSevenOfNineAndThenFive(t *testing.T) {
 	w := bereft(t, 9)
 	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 5)

@@ -134,26 +134,35 @@ func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bo
 // rollCallBatch is how many devices are asked at once.
 const rollCallBatch = 256
 
-// callTheRoll reports whether every device has shown that it holds nothing which this one lacks, or is removed, or is one of the old sealers.
-// Only then can no member have accepted an entry that a reseat passes over on the admins' word.
+// callTheRoll reports whether every device has shown that it holds nothing which this one lacks, or is removed, or is an old sealer
+// that gives no sign of life. Only then can no member have accepted an entry that a reseat passes over on the admins' word.
 func (s *sitting) callTheRoll(ctx context.Context) bool {
 	silent, err := s.silentDevices(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		s.notef("WARNING: --vouchers-destroyed does not count, since the other devices could not be asked: %s.", failureLine(err))
-	case len(silent) > 0:
-		s.notef("WARNING: --vouchers-destroyed does not count until every other device has shown what it holds. Switch on or remove each of these: %s.", someOf(silent, 20))
+		return false
 	}
-	return err == nil && len(silent) == 0
+	names := func(keys []wire.Key) string {
+		return someOf(slices.Sorted(slices.Values(lists.Map(keys, s.ledger.Roster().Label))), 20)
+	}
+	if missing := lists.Without(silent, s.unheard); len(missing) > 0 {
+		s.notef("WARNING: --vouchers-destroyed does not count until every other device has shown what it holds. Switch on or remove each of these: %s.", names(missing))
+		return false
+	}
+	if len(silent) > 0 {
+		s.notef("You vouch that these are destroyed: %s. One that is only off may hold another log, so switch that on first.", names(silent))
+	}
+	return true
 }
 
-func (s *sitting) silentDevices(ctx context.Context) (silent []string, _ error) {
+// silentDevices returns the daemons that have not shown what they hold, and notes the old sealers among them that answer nothing at all.
+func (s *sitting) silentDevices(ctx context.Context) (silent []wire.Key, _ error) {
 	status, err := s.svc.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r, unasked := s.ledger.Roster(), []wire.Key(nil)
-	for m := range r.Scan() {
+	var unasked []wire.Key
+	for m := range s.ledger.Roster().Scan() {
 		if exempt := m.Phone() || m.Key == status.Key || s.ledger.Barred(m.Key); !exempt {
 			unasked = append(unasked, m.Key)
 		}
@@ -163,14 +172,20 @@ func (s *sitting) silentDevices(ctx context.Context) (silent []string, _ error) 
 		if err != nil && !errors.Is(err, api.ErrNotRunning) {
 			return nil, err
 		}
-		silent = append(silent, lists.Map(lists.Without(batch, slices.Concat(level, r.Authority().Sealers())), r.Label)...)
+		silent = append(silent, lists.Without(batch, level)...)
 	}
-	if slices.Sort(silent); len(silent) > 0 {
+	s.unheard = lists.Filter(silent, s.ledger.Roster().Authority().IsSealer)
+	if len(s.unheard) < len(silent) {
 		return silent, nil
 	}
+	alive, err := s.svc.Answering(ctx, s.unheard)
+	if err != nil && !errors.Is(err, api.ErrNotRunning) {
+		return nil, err
+	}
+	s.unheard = lists.Without(s.unheard, alive)
 	head := s.ledger.Head().Hash
 	if err := s.refresh(ctx); err != nil || s.ledger.Head().Hash == head {
-		return nil, err
+		return silent, err
 	}
 	return s.silentDevices(ctx) // what it has fetched may admit more
 }

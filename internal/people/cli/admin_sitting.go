@@ -44,8 +44,9 @@ type sitting struct {
 	accepted chain.Bundle
 	// view is a session for looking. Its record is a copy that is never stored.
 	view *signer.Session
-	// destroyed is the flag that destroyedFlag adds.
+	// destroyed is the flag that destroyedFlag adds, and unheard the old vouchers that its roll call did without.
 	destroyed bool
+	unheard   []wire.Key
 	// isAgent is set in the agent itself.
 	isAgent bool
 	// word holds the rejected changes that this key may vote ahead of.
@@ -195,7 +196,7 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Sparing: s.hasAgent()}.Begin(l)
+	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Unheard: s.unheard, Sparing: s.hasAgent()}.Begin(l)
 	s.word.give(session)
 	return session
 }

@@ -52,6 +52,10 @@ func (s *Signer) confirmsSafely(c *candidate) error {
 		return fmt.Errorf("%w: no reseat is safe if an admin lies or has lost a vote, because the old vouchers may then have sealed an entry "+
 			"that it passes over", ErrTrustsDenials)
 	}
+	if kept := lists.Among(s.Unheard, c.parent.Roster.Authority().Vouchers); len(kept) > 0 {
+		return fmt.Errorf("%w: it keeps %s as a voucher, which is thus not destroyed, and may hold an entry that it passes over; "+
+			"switch that on, or remove it", ErrReseat, c.parent.Roster.Label(kept[0]))
+	}
 	return nil
 }
 
