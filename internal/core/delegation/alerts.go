@@ -32,6 +32,14 @@ func (a Alert) message(scope wire.Scope) []byte {
 	return wire.Message(scope, "alert/1", a)
 }
 
+// check refuses an alert that could not be shown.
+func (a Alert) check() error {
+	if wire.Instant(a.Due).IsZero() {
+		return fmt.Errorf("%w: an alert is due between the years 1970 and 9999", wire.ErrMalformed)
+	}
+	return roster.CheckReason(a.Text)
+}
+
 // SignAlert makes an alert.
 func SignAlert(scope wire.Scope, delegate wire.Signer, serial int64, due time.Time, text string) (a Alert, err error) {
 	a = Alert{Delegate: delegate.Public(), Serial: serial, Due: due.UnixMilli(), Text: text}
@@ -83,7 +91,7 @@ func NewAlerts(host AlertHost) *Alerts { return &Alerts{host: host} }
 // Resume takes up the alerts that were kept before a restart.
 func (s *Alerts) Resume() {
 	for _, g := range s.host.Ledger().Roster().Delegations() {
-		if a, ok := s.host.KeptAlert(g.Key); ok {
+		if a, ok := s.host.KeptAlert(g.Key); ok && a.check() == nil {
 			s.held = append(s.held, &heldAlert{Word: Word{Alert: a}})
 		}
 	}
@@ -119,7 +127,7 @@ func (s *Alerts) Receive(from wire.Key, a Alert) error {
 	case !scope.Verify(wire.Claim{Key: a.Delegate, Message: a.message(scope), Sig: a.Sig}):
 		return fmt.Errorf("%w: an alert in the name of %s", wire.ErrForged, a.Delegate.Short())
 	}
-	if err := roster.CheckReason(a.Text); err != nil {
+	if err := a.check(); err != nil {
 		return err
 	}
 	if i < 0 {

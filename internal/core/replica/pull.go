@@ -155,6 +155,7 @@ func (r *Replica) fetchFrom(members bool) {
 }
 
 func (r *Replica) ask(l *link, budget int) {
+	l.lapsed = l.lapsed || l.asked && l.late && r.now.Boot >= l.sentAt+abandon
 	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
 	r.stir(l)
 	if r.spares(l) {
@@ -259,7 +260,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	if !r.known(from) && (!l.asked || m.Direct) {
 		return wire.ErrStranger
 	}
-	before := wire.Encode(r.ledger.Want())
+	before, held := wire.Encode(r.ledger.Want()), r.length()
 	news, err := r.offered(from, m.Objects, m.Holds.Length)
 	if r.fromGateway(from) { // it announces to its whole site what is too large to push
 		r.spread(from, news, pushed)
@@ -281,7 +282,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	if r.drawn == l {
 		r.drawn = nil
 	}
-	l.unsure = false
+	l.unsure, l.delivered, l.lapsed = false, r.length() > held, false
 	malformed := r.note(l, m.Holds)
 	if useful && l.asked {
 		r.outrun(l, &m)

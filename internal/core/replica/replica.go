@@ -240,7 +240,7 @@ func (r *Replica) Ledger() *chain.Ledger { return r.ledger }
 type Stats struct {
 	// Durable is the highest accepted position that is on disk.
 	Durable uint64
-	// Heard is the highest accepted position that a linked member claims.
+	// Heard is the highest accepted position that a link claims, and is believed.
 	Heard uint64
 	// Verified counts the entries checked since the start.
 	Verified uint64
@@ -253,7 +253,7 @@ func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Heard = r.position()
 	for _, l := range r.links {
-		if l.member {
+		if l.believed() {
 			s.Heard = max(s.Heard, max(l.length, 1)-1)
 		}
 	}

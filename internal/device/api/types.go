@@ -43,7 +43,7 @@ type Status struct {
 	Durable uint64 `json:"durable"`
 	// Saved is the highest position of a saved entry, accepted or not.
 	Saved uint64 `json:"saved"`
-	// Heard is the highest accepted position that a peer claims.
+	// Heard is the highest accepted position that a linked voucher claims, or a peer that is handing over entries.
 	Heard     uint64   `json:"heard"`
 	Waiting   int      `json:"waiting"`
 	Frozen    bool     `json:"frozen"`

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -182,8 +183,11 @@ func (b *Book) row(id ID) *Row {
 	return b.rows[id]
 }
 
-// Saw notes that a member is running. release is empty if it has not said.
+// Saw notes that a member is running. release is empty if it has not said. One that is not text could not be read back, so it is left out.
 func (b *Book) Saw(m *roster.Member, date time.Time, release string) {
+	if !utf8.ValidString(release) {
+		release = ""
+	}
 	row := b.row(IDOf(m))
 	row.Seen, row.Silence, row.Release = date.Unix(), 0, cmp.Or(release, row.Release)
 	row.LostUntil, b.due = 0, b.due || row.Seen > b.covered[row.ID]

@@ -8,12 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/network/timing"
 )
 
 const maxAdvertised, maxHost, maxResolved = 8, 253, 4
@@ -131,40 +129,6 @@ func (d *Directory) Places(key wire.Key) (places []Place) {
 		}
 	}
 	return places
-}
-
-// A resolution is the last answer for a name, which is kept when DNS fails.
-type resolution struct {
-	ips []netip.Addr
-	// at is when it was last asked for. retry paces that until an answer comes.
-	at      time.Duration
-	retry   timing.Backoff
-	waiting []wire.Key
-}
-
-func (d *Directory) resolve(key wire.Key, host string) []netip.Addr {
-	if d.names[host] == nil {
-		d.names[host] = &resolution{}
-	}
-	r := d.names[host]
-	if r.retry.Take(d.now, timing.ResolveAgain, timing.Resolve) {
-		r.at, d.Out.Resolve = d.now, append(d.Out.Resolve, host)
-	}
-	r.waiting = AppendNew(r.waiting, key)
-	return r.ips
-}
-
-// Resolved takes the addresses of a name that was in Outbox.Resolve.
-func (d *Directory) Resolved(host string, ips []netip.Addr) {
-	ips = ips[:min(len(ips), maxResolved)]
-	r := d.names[host]
-	if r == nil {
-		return
-	}
-	if r.retry = (timing.Backoff{At: r.at + timing.Resolve}); !slices.Equal(ips, r.ips) {
-		d.Out.Learned = append(d.Out.Learned, r.waiting...)
-		r.ips, r.waiting = ips, nil
-	}
 }
 
 // Hints returns addresses for up to limit vouchers, for an invitation. Those that anyone can reach
