@@ -54,7 +54,7 @@ A late key cannot suspend the member, or an old spreadsheet would stop a clinic.
 
 **A wrong guess.** I thought that a new code would mend a row with two keys. The first script showed that the real device's key was still under the old code, so `approve` refused it and the hubs would have reported it.
 Letting any unshared code clear a key would let a thief who is in issue itself one. So a hub lets a key leave a shared code behind only while that key is no member.
-That was still too loose, as [a tester showed](bugs/proposed-key-shakes-off-its-rival.md). It now also takes the word of an admin's command that has the inventory.
+That was still too loose, as [a tester showed](bugs/proposed-key-shakes-off-its-rival.md), and so was the word of an admin's command. [The log now records the code](codes-in-the-log.md).
 
 The same script found that a removed device's codes worked until the next sweep, up to 2 s later. A hub now sweeps before it answers.
 

@@ -29,10 +29,10 @@ type Issued struct {
 
 // Gathered is the outcome of Gather.
 type Gathered struct {
-	// Slips and Moved are those of enrol.Gathered.
+	// Slips and Logged are those of enrol.Gathered.
 	Slips    map[enrol.Ticket][]enrol.Slip `cbor:"1,keyasint,omitempty"`
 	Warnings []string                      `cbor:"2,keyasint,omitempty"`
-	Moved    map[enrol.Ticket]bool         `cbor:"3,keyasint,omitempty"`
+	Logged   map[enrol.Ticket][]wire.Key   `cbor:"4,keyasint,omitempty"`
 }
 
 func enrollingHandlers(s Service) map[string]http.HandlerFunc {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -25,7 +26,7 @@ import (
 func (d *Daemon) serveEnrolment() {
 	d.enrolment = enrol.Start(enrol.Config{
 		Scope: d.scope(), Dir: d.cfg.Dir, Port: d.mux, View: d.View, Contacts: contactKeys(d.id.Invitation),
-		Date: d.date, Uplink: float64(d.cfg.Tunnel.Uplink.Rate), Report: d.reportRival,
+		Date: d.date, Uplink: float64(d.cfg.Tunnel.Uplink.Rate), Report: d.reportRival, Logged: (&codeReader{d: d}).news,
 	})
 	d.closers = append(d.closers, d.enrolment)
 }
@@ -35,20 +36,27 @@ func (d *Daemon) date() (time.Time, bool) { return d.View().Date(d.cfg.Clock.Now
 // rivalReports leaves most of a hub's reports for thefts.
 const rivalReports = 2
 
-// reportRival is enrol.Config.Report. Another hub's open report will do as well.
-func (d *Daemon) reportRival(ctx context.Context, member wire.Key, rival enrol.Slip) error {
-	open, err := d.Reports(ctx)
-	if err != nil || slices.ContainsFunc(open, func(r api.Report) bool { return r.Key == member }) {
-		return err
+// reportRival is enrol.Config.Report. Only a hub's report in the same words stands for this one, whether it is open or has been answered.
+func (d *Daemon) reportRival(ctx context.Context, member, rival wire.Key) error {
+	const opening = "a second key, "
+	v := d.View()
+	reason := fmt.Sprintf(opening+"%s, has used its enrolment code; check that the real machine has key %s", rival.Short(), member.Short())
+	same := func(r reports.Report) bool {
+		return r.Claim.Reason == reason && v.IsVoucher(r.Claim.Reporter) && r.Claim.Reporter != member
 	}
-	reason := fmt.Sprintf("a second key, %s, has used its enrolment code; check that the real machine has key %s", rival.Key.Short(), member.Short())
-	_, err = d.reportIf(ctx, api.ReportQuery{Device: member.String(), Reason: reason}, func(own []wire.Hash) error {
-		if len(own) >= rivalReports {
+	alike := func(r reports.Report) bool {
+		return r.Claim.Reporter == v.Self && strings.HasPrefix(r.Claim.Reason, opening)
+	}
+	return d.withReports(ctx, func(b *reports.Book, now clock.Time) error {
+		if all, _ := b.About(member); slices.ContainsFunc(all, same) {
+			return nil
+		}
+		if len(lists.Filter(b.Waiting(), alike)) >= rivalReports {
 			return reports.ErrQuota
 		}
-		return nil
+		_, err := b.File(d.id.Key(), reports.Claim{Device: member, Reason: reason, Time: now.Wall.UnixMilli()})
+		return err
 	})
-	return err
 }
 
 func (d *Daemon) describeEnrolment(s *api.Status) {
@@ -131,7 +139,7 @@ func (d *Daemon) Gather(ctx context.Context, q enrol.Query) (out api.Gathered, e
 		return out, err
 	}
 	g := d.enrolment.Gather(ctx, hubs, q)
-	out.Slips, out.Moved = g.Slips, g.Moved
+	out.Slips, out.Logged = g.Slips, g.Logged
 	out.Warnings, err = d.judgeRoll(g.Roll, "a request that only these hubs hold is not seen")
 	if len(g.Forgetful) > 0 {
 		out.Warnings = append(out.Warnings, fmt.Sprintf("some codes are unknown at %s; run 'qmesh invite --csv' on the file again",

@@ -15,21 +15,18 @@ const (
 	MaxCodes, maxHeld = 30_000, 120_000
 	// Two keys on a code are proof enough that it has leaked.
 	slipsPerCode = 2
+	// An honest device has a second code only if it was first given a wrong one.
+	slipsPerKey = 8
+	// evictedAtOnce spares a full hub from making room for each question.
+	evictedAtOnce = 1024
 )
 
 // A record is one change to a box, and one line of its file. Exactly one field is set.
 type record struct {
 	Issue *issue `cbor:"1,keyasint,omitempty"`
 	Slip  *Slip  `cbor:"2,keyasint,omitempty"`
-	// Settled says that a key's rival needs no more attention: the admins have been told, or an admin has chosen to add the key under another code.
-	Settled *use `cbor:"3,keyasint,omitempty"`
-}
-
-// A use is one key's use of one code.
-type use struct {
-	_      struct{} `cbor:",toarray"`
-	Key    wire.Key
-	Ticket Ticket
+	// Settled says that the admins have been told of a member's rival.
+	Settled *Use `cbor:"3,keyasint,omitempty"`
 }
 
 type issue struct {
@@ -48,24 +45,49 @@ type box struct {
 	// issuers counts those for each code.
 	issuers  map[Ticket]int
 	slips    map[Ticket][]Slip
-	byKey    map[keyID][]use
+	byKey    map[keyID][]Use
 	rivalled map[Ticket]bool
-	settled  map[use]bool
+	settled  map[Use]bool
+
+	// logged holds the keys that the log has added under each code, and coded all those keys. They last for good, and are not in the file.
+	logged map[Ticket][]wire.Key
+	coded  map[wire.Key]bool
 }
 
 func newBox() *box {
 	return &box{
 		issued: map[wire.Key]map[Ticket]int64{}, issuers: map[Ticket]int{}, slips: map[Ticket][]Slip{},
-		byKey: map[keyID][]use{}, rivalled: map[Ticket]bool{}, settled: map[use]bool{},
+		byKey: map[keyID][]Use{}, rivalled: map[Ticket]bool{}, settled: map[Use]bool{},
+		logged: map[Ticket][]wire.Key{}, coded: map[wire.Key]bool{},
 	}
 }
 
-func (b *box) knows(t Ticket) bool { return b.issuers[t] > 0 }
+// learn takes in what the log records.
+func (b *box) learn(uses []Use) {
+	for _, u := range uses {
+		if !slices.Contains(b.logged[u.Ticket], u.Key) {
+			b.logged[u.Ticket], b.coded[u.Key] = append(b.logged[u.Ticket], u.Key), true
+			b.noteRivals(u.Ticket)
+		}
+	}
+}
+
+func (b *box) users(t Ticket) []wire.Key { return Users(b.logged[t], b.slips[t]) }
+
+func (b *box) noteRivals(t Ticket) {
+	if len(b.users(t)) > 1 {
+		b.rivalled[t] = true
+	}
+}
+
+// takes reports whether a code is issued, or has added a device. A second key is worth noticing however late it comes.
+func (b *box) takes(t Ticket) bool { return b.issuers[t] > 0 || len(b.logged[t]) > 0 }
 
 // wants reports whether a slip would change the box.
 func (b *box) wants(s *Slip) bool {
 	t := s.Ticket()
-	return b.knows(t) && len(b.slips[t]) < slipsPerCode && !hasKey(b.slips[t], s.Key)
+	room := len(b.slips[t]) < slipsPerCode && len(b.byKey[idOf(s.Key)]) < slipsPerKey
+	return room && b.takes(t) && !hasKey(b.slips[t], s.Key)
 }
 
 // judge says where a slip stands that the box does not want.
@@ -79,13 +101,39 @@ func (b *box) judge(t Ticket, key wire.Key) verdict {
 	return unknown
 }
 
-func (b *box) hasRoom(in *issue) bool {
+// makeRoom reports whether an issue is within its member's share, and whether codes were forgotten for it.
+// A full hub takes the room from whichever member has most, so that no few can keep the others out.
+func (b *box) makeRoom(in *issue) (fits, evicted bool) {
 	own, all := b.issued[in.Issuer], 0
+	var largest map[Ticket]int64
 	for _, codes := range b.issued {
-		all += len(codes)
+		if all += len(codes); len(codes) > len(largest) {
+			largest = codes
+		}
 	}
 	fresh := len(lists.Filter(in.Tickets, func(t Ticket) bool { _, had := own[t]; return !had }))
-	return len(own)+fresh <= MaxCodes && all+fresh <= maxHeld
+	spare := len(largest) - (len(own) + fresh)
+	switch excess := all + fresh - maxHeld; {
+	case len(own)+fresh > MaxCodes, excess > max(spare, 0):
+		return false, false
+	case excess > 0:
+		b.evict(largest, max(excess, min(spare/2, evictedAtOnce)))
+		return true, true
+	}
+	return true, false
+}
+
+// evict ends some of a member's codes, first those with the fewest slips.
+func (b *box) evict(codes map[Ticket]int64, n int) {
+	for slips := range slipsPerCode + 1 {
+		for t := range codes {
+			if n > 0 && len(b.slips[t]) == slips {
+				delete(codes, t)
+				b.release(t)
+				n--
+			}
+		}
+	}
 }
 
 // apply reports whether a record has changed anything.
@@ -122,10 +170,8 @@ func (b *box) issue(in *issue) (changed bool) {
 
 func (b *box) put(s Slip) {
 	t, id := s.Ticket(), idOf(s.Key)
-	b.slips[t], b.byKey[id] = append(b.slips[t], s), append(b.byKey[id], use{Key: s.Key, Ticket: t})
-	if len(b.slips[t]) > 1 {
-		b.rivalled[t] = true
-	}
+	b.slips[t], b.byKey[id] = append(b.slips[t], s), append(b.byKey[id], Use{Key: s.Key, Ticket: t})
+	b.noteRivals(t)
 }
 
 // sweep forgets the codes that have ended by some date or whose issuers are gone, and reports whether there were any.
@@ -152,18 +198,21 @@ func (b *box) sweep(date int64, gone func(issuer wire.Key) bool) (changed bool) 
 	return changed
 }
 
+// release forgets a code that no issuer keeps, unless it has added a device and has a rival.
 func (b *box) release(t Ticket) {
-	if b.issuers[t]--; b.knows(t) {
+	if b.issuers[t]--; b.issuers[t] > 0 {
+		return
+	}
+	if delete(b.issuers, t); b.rivalled[t] && b.takes(t) {
 		return
 	}
 	for _, s := range b.slips[t] {
-		id, u := idOf(s.Key), use{Key: s.Key, Ticket: t}
-		if b.byKey[id] = lists.Without(b.byKey[id], []use{u}); len(b.byKey[id]) == 0 {
+		id, u := idOf(s.Key), Use{Key: s.Key, Ticket: t}
+		if b.byKey[id] = lists.Without(b.byKey[id], []Use{u}); len(b.byKey[id]) == 0 {
 			delete(b.byKey, id)
 		}
 		delete(b.settled, u)
 	}
-	delete(b.issuers, t)
 	delete(b.slips, t)
 	delete(b.rivalled, t)
 }
@@ -193,19 +242,32 @@ func (b *box) records() (all []record) {
 }
 
 func (b *box) read(r reading) holding {
-	h := holding{Known: b.knows(r.Ticket), Has: fingerprintOf(b.slips[r.Ticket]), Moved: len(b.outgrown(r.Ticket)) > 0}
+	h := holding{Known: b.issuers[r.Ticket]+len(b.slips[r.Ticket]) > 0, Has: fingerprintOf(b.slips[r.Ticket])}
 	if h.Has != r.Has {
 		h.Slips = b.slips[r.Ticket]
 	}
 	return h
 }
 
-// codesPerKey bounds an answer to Find. An honest device has a second code only if it was first given a wrong one.
+func (b *box) loggedUnder(readings []reading) (uses []Use) {
+	for _, r := range readings {
+		keys := b.logged[r.Ticket]
+		for _, key := range keys[:min(len(keys), slipsPerCode)] {
+			uses = append(uses, Use{Key: key, Ticket: r.Ticket})
+		}
+	}
+	return uses
+}
+
+// codesPerKey bounds an answer to Find.
 const codesPerKey = 2
 
+// find puts a key's codes that have rivals first, so that its others cannot hide them.
 func (b *box) find(ids []keyID) (tickets []Ticket) {
 	for _, id := range ids {
-		open := lists.Filter(b.byKey[id], func(u use) bool { return !b.settled[u] })
+		open := lists.Filter(b.byKey[id], func(u Use) bool { return !b.settled[u] })
+		shared := lists.Filter(open, func(u Use) bool { return b.rivalled[u.Ticket] })
+		open = append(shared, lists.Without(open, shared)...)
 		for _, u := range open[:min(len(open), codesPerKey)] {
 			tickets = append(tickets, u.Ticket)
 		}
@@ -213,22 +275,16 @@ func (b *box) find(ids []keyID) (tickets []Ticket) {
 	return tickets
 }
 
-// outgrown returns the unsettled uses, by a code's only key, of codes that others have used too.
-func (b *box) outgrown(t Ticket) []use {
-	if len(b.slips[t]) != 1 {
-		return nil
-	}
-	key := b.slips[t][0].Key
-	return lists.Filter(b.byKey[idOf(key)], func(u use) bool { return u.Key == key && b.rivalled[u.Ticket] && !b.settled[u] })
-}
-
-// unsettled returns each member's use of a code that another key has used, with that key's slip.
-func (b *box) unsettled(member func(wire.Key) bool) map[use]Slip {
-	rivals := map[use]Slip{}
+// unsettled returns another key that has used each member's code, where the admins have yet to hear of it.
+// A member's code is the one under which the log has added it. If the log does not say, it may be any that the key has used.
+func (b *box) unsettled(member func(wire.Key) bool) map[Use]wire.Key {
+	rivals := map[Use]wire.Key{}
 	for t := range b.rivalled {
-		for i, s := range b.slips[t] {
-			if u := (use{Key: s.Key, Ticket: t}); member(s.Key) && !b.settled[u] {
-				rivals[u] = b.slips[t][1-i]
+		users := b.users(t)
+		for _, key := range users {
+			u, its := Use{Key: key, Ticket: t}, !b.coded[key] || slices.Contains(b.logged[t], key)
+			if its && !b.settled[u] && member(key) {
+				rivals[u] = lists.Without(users, []wire.Key{key})[0]
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
 // A Code is the secret that ties one device to one row of an inventory. It is the seed of a signing key.
@@ -19,7 +20,7 @@ type Code struct {
 }
 
 // A Ticket names a code to the hubs. It lets them recognise the code's signatures, and make none.
-type Ticket [16]byte
+type Ticket = roster.Ticket
 
 // digits are Crockford's, which leave out the letters that look like others.
 var digits = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ").WithPadding(base32.NoPadding)

@@ -183,50 +183,6 @@ func TestALateKeyIsReportedThoughTheFirstIsHidden(t *testing.T) {
 	})
 }
 
-func TestAMemberCannotLeaveItsRivalBehind(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		codes, _ := w.issue(2)
-		hub, id := w.hubs[0], store.NewIdentity("thief", nil)
-		include(&w.added, id.Key().Public())
-		for _, s := range []Slip{codes[0].Sign(&id), newSlip(codes[0]), codes[1].Sign(&id)} {
-			hub.deliver(s.Key, wire.Encode(message{Deposit: &deposit{Slip: s}}))
-			synctest.Wait()
-		}
-		w.admin.node.Gather(t.Context(), w.hubKeys(), Query{Chosen: []Ticket{codes[1].Ticket()}})
-		time.Sleep(time.Minute)
-		w.locked(func() {
-			if w.reports[id.Key().Public()] != 1 {
-				t.Errorf("%v", w.reports)
-			}
-		})
-	})
-}
-
-func TestOnlyAnAdminsChoiceLeavesAWaitingKeysRivalBehind(t *testing.T) {
-	for chosen, reports := range []int{1, 0} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, 1)
-			codes, tickets := w.issue(2)
-			hub, id := w.hubs[0], store.NewIdentity("laptop", nil)
-			for _, s := range []Slip{codes[0].Sign(&id), newSlip(codes[0]), codes[1].Sign(&id)} {
-				hub.deliver(s.Key, wire.Encode(message{Deposit: &deposit{Slip: s}}))
-				synctest.Wait()
-			}
-			if g := w.gather(tickets[1]); !g.Moved[tickets[1]] {
-				t.Error("the admin is not told that the key has moved")
-			}
-			w.admin.node.Gather(t.Context(), w.hubKeys(), Query{Chosen: tickets[1 : 1+chosen]})
-			include(&w.added, id.Key().Public())
-			time.Sleep(time.Minute)
-			w.locked(func() {
-				if w.reports[id.Key().Public()] != reports {
-					t.Errorf("with %d chosen, the reports are %v", chosen, w.reports)
-				}
-			})
-		})
-	}
-}
-
 func TestAMemberHasAQuota(t *testing.T) {
 	s, err := openShelf(t.TempDir() + "/" + shelfFile)
 	if err != nil {
@@ -242,8 +198,16 @@ func TestAMemberHasAQuota(t *testing.T) {
 	if !issueAs(1, 0, MaxCodes) || !issueAs(1, 5, 10) || issueAs(1, MaxCodes, 1) {
 		t.Error("a member may issue and renew its quota, and no more")
 	}
-	if !issueAs(2, 0, MaxCodes) || !issueAs(3, 0, MaxCodes) || !issueAs(4, 0, MaxCodes) || issueAs(5, 0, 1) {
+	if !issueAs(2, 0, MaxCodes) || !issueAs(3, 0, MaxCodes) || !issueAs(4, 0, MaxCodes) {
 		t.Error("a hub holds four quotas")
+	}
+	for first := 0; first < 2*evictedAtOnce; first += perIssue {
+		if !issueAs(5, first, perIssue) {
+			t.Fatalf("four members keep a fifth out, after %d codes", first)
+		}
+	}
+	if held := len(s.box.issuers); held > maxHeld || held < maxHeld-evictedAtOnce {
+		t.Errorf("the hub holds %d codes", held)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
 )
 
 // Lifetime is how long the hubs keep a code and its slips, from the last time that it was issued.
@@ -50,8 +51,6 @@ func ignore[Item any](wire.Key, []Item, *answer) error { return nil }
 type Query struct {
 	Tickets []Ticket   `cbor:"1,keyasint,omitempty"`
 	Keys    []wire.Key `cbor:"2,keyasint,omitempty"`
-	// Chosen holds codes under which the asker is adding keys that have Moved. The hubs then forget those keys' rivals.
-	Chosen []Ticket `cbor:"3,keyasint,omitempty"`
 }
 
 // Gathered is all that the hubs hold for some codes. One hub is enough to show a slip, so none can hide what another has.
@@ -59,20 +58,16 @@ type Gathered struct {
 	Roll Roll
 	// Slips has an entry for each code that some hub knows, with a slip for each key that has used it.
 	Slips map[Ticket][]Slip
-	// Moved holds the codes whose only key has also used a code that has a rival.
-	Moved map[Ticket]bool
+	// Logged holds the keys that the log has added under each code.
+	Logged map[Ticket][]wire.Key
 	// Forgetful lists the hubs that lack a code which others know.
 	Forgetful []wire.Key
 }
 
 // Gather asks some hubs, and then gives those in use the slips that they lack. So each can tell when a second key comes late.
 func (n *Node) Gather(ctx context.Context, hubs []wire.Key, q Query) Gathered {
-	g := &gathering{scope: n.cfg.Scope, slips: map[Ticket][]Slip{}, views: map[wire.Key]map[Ticket]fingerprint{}, found: lists.Set(q.Tickets), moved: map[Ticket]bool{}}
+	g := &gathering{scope: n.cfg.Scope, slips: map[Ticket][]Slip{}, views: map[wire.Key]map[Ticket]fingerprint{}, found: lists.Set(q.Tickets), witnesses: map[Use][]wire.Key{}}
 	roll := Roll{Answered: hubs}
-	if len(q.Chosen) > 0 {
-		choose := survey[Ticket]{size: perIssue, ask: func(some []Ticket) question { return question{Choose: some} }, take: ignore[Ticket]}
-		roll.strike(choose.run(ctx, n, hubs, q.Chosen))
-	}
 	if len(q.Keys) > 0 {
 		find := survey[keyID]{size: perFind, ask: func(some []keyID) question { return question{Find: some} }, take: g.takeFound}
 		roll.strike(find.run(ctx, n, hubs, lists.Map(q.Keys, idOf)))
@@ -88,7 +83,8 @@ func (n *Node) Gather(ctx context.Context, hubs []wire.Key, q Query) Gathered {
 		}
 	}
 	giving.Wait()
-	return Gathered{Roll: roll, Slips: g.slips, Moved: g.moved, Forgetful: lists.Filter(roll.Answered, func(hub wire.Key) bool { return len(g.views[hub]) < len(g.slips) })}
+	forgetful := lists.Filter(roll.Answered, func(hub wire.Key) bool { return len(g.views[hub]) < len(g.slips) })
+	return Gathered{Roll: roll, Slips: g.slips, Logged: g.logged(n.cfg.View(), len(roll.Answered)), Forgetful: forgetful}
 }
 
 // A gathering joins the hubs' answers.
@@ -97,8 +93,9 @@ type gathering struct {
 
 	mu    sync.Mutex
 	found map[Ticket]bool
-	moved map[Ticket]bool
-	slips map[Ticket][]Slip
+	// witnesses holds the hubs that say that the log has each use.
+	witnesses map[Use][]wire.Key
+	slips     map[Ticket][]Slip
 	// views holds what each hub has for each code that it knows.
 	views map[wire.Key]map[Ticket]fingerprint
 }
@@ -123,6 +120,7 @@ func (g *gathering) askToRead(some []Ticket) question {
 
 func (g *gathering) takeHoldings(hub wire.Key, some []Ticket, a *answer) error {
 	fits := len(a.Holdings) == len(some) && lists.Every(a.Holdings, func(h holding) bool { return len(h.Slips) <= slipsPerCode })
+	fits = fits && len(a.Logged) <= slipsPerCode*len(some) && lists.Every(a.Logged, func(u Use) bool { return slices.Contains(some, u.Ticket) })
 	if !fits || !VerifyUnder(g.scope, some, func(i int) []Slip { return a.Holdings[i].Slips }) {
 		return errFalse
 	}
@@ -136,6 +134,11 @@ func (g *gathering) takeHoldings(hub wire.Key, some []Ticket, a *answer) error {
 			g.add(hub, some[i], h)
 		}
 	}
+	for _, u := range a.Logged {
+		if !slices.Contains(g.witnesses[u], hub) {
+			g.witnesses[u] = append(g.witnesses[u], hub)
+		}
+	}
 	return nil
 }
 
@@ -147,16 +150,25 @@ func (g *gathering) add(hub wire.Key, t Ticket, h holding) {
 		}
 	}
 	g.slips[t], g.views[hub][t] = all, h.Has
-	if h.Moved {
-		g.moved[t] = true
+}
+
+// logged believes this device, or M hubs, or all if fewer have answered. So no liar can hold a row back.
+// Only vouchers are sure to hold the old entries. If too few of them tell, the second key is reported once it is in.
+func (g *gathering) logged(v *view.View, answered int) map[Ticket][]wire.Key {
+	logged, enough := map[Ticket][]wire.Key{}, min(v.Roster.Authority().M(), answered)
+	for u, hubs := range g.witnesses {
+		if len(hubs) >= enough || slices.Contains(hubs, v.Self) {
+			logged[u.Ticket] = append(logged[u.Ticket], u.Key)
+		}
 	}
+	return logged
 }
 
 // inUse returns the hubs that hold any slip, and at least as many as an invitation names. A large mesh has many others.
 func (g *gathering) inUse(hubs []wire.Key) []wire.Key {
 	counts := map[wire.Key]int{}
-	for hub, view := range g.views {
-		for _, has := range view {
+	for hub, holds := range g.views {
+		for _, has := range holds {
 			if has != 0 {
 				counts[hub]++
 			}

@@ -30,6 +30,7 @@ const (
 type keeper struct {
 	*Node
 	shelf     *shelf
+	arrivals  *queue[wire.Key, from[message]]
 	deposits  *queue[Ticket, from[*deposit]]
 	questions *queue[wire.Key, from[*question]]
 
@@ -43,30 +44,47 @@ type from[T any] struct {
 
 func newKeeper(n *Node, s *shelf) *keeper {
 	return &keeper{
-		Node: n, shelf: s,
+		Node: n, shelf: s, arrivals: newQueue[wire.Key, from[message]](4096, 256),
 		deposits: newQueue[Ticket, from[*deposit]](1024, 2*maxAlso), questions: newQueue[wire.Key, from[*question]](256, 2*window),
 		refusing: rate.NewLimiter(refusalRate, refusalRate), verifying: rate.NewLimiter(depositRate, perSave), taking: rate.NewLimiter(giveRate, perSave),
 		sending: rate.NewLimiter(rate.Limit(cmp.Or(n.cfg.Uplink, defaultUplink)/8/uplinkShare), sendBurst),
 	}
 }
 
-// receive never blocks. Without a code that still has room, a stranger costs a look-up, and takes no place in a queue.
+// receive runs on the port's reader, so it only queues.
 func (k *keeper) receive(sender wire.Key, m message) {
 	v := k.cfg.View()
 	switch {
 	case m.Question != nil && v.Known(sender) && m.Question.fits():
 		k.questions.offer(sender, from[*question]{sender, m.Question})
 	case m.Deposit != nil && (sender == m.Deposit.Slip.Key || v.IsVoucher(sender)):
-		s, t := &m.Deposit.Slip, m.Deposit.Slip.Ticket()
-		if look(k.shelf, func(b *box) bool { return b.wants(s) || hasKey(b.slips[t], s.Key) }) {
-			k.deposits.offer(t, from[*deposit]{sender, m.Deposit})
-		} else if k.refusing.Allow() {
-			k.sendIfRoom(sender, message{Receipt: new(k.receiptFor(s))})
-		}
+		also := m.Deposit.Also
+		m.Deposit.Also = slices.Clone(also[:min(len(also), maxAlso)])
+		k.arrivals.offer(sender, from[message]{sender, message{Deposit: m.Deposit}})
 	case m.Receipt != nil && m.Receipt.Hub == sender && v.IsVoucher(sender):
-		if r := m.Receipt; look(k.shelf, func(b *box) bool { return hasKey(b.slips[r.Ticket], r.Device) }) {
-			k.sendIfRoom(r.Device, m)
+		k.arrivals.offer(sender, from[message]{sender, message{Receipt: m.Receipt}})
+	}
+}
+
+// screenArrivals waits for neither the disk nor a signature. Without a code that still has room, a stranger costs a look-up.
+func (k *keeper) screenArrivals() {
+	for k.ctx.Err() == nil {
+		for _, job := range k.arrivals.take(k.ctx.Done(), perSave) {
+			if d := job.body.Deposit; d != nil {
+				k.screen(job.sender, d)
+			} else if r := job.body.Receipt; look(k.shelf, func(b *box) bool { return hasKey(b.slips[r.Ticket], r.Device) }) {
+				k.sendIfRoom(r.Device, job.body)
+			}
 		}
+	}
+}
+
+func (k *keeper) screen(sender wire.Key, d *deposit) {
+	s, t := &d.Slip, d.Slip.Ticket()
+	if look(k.shelf, func(b *box) bool { return b.wants(s) || hasKey(b.slips[t], s.Key) }) {
+		k.deposits.offer(t, from[*deposit]{sender, d})
+	} else if k.refusing.Allow() {
+		k.sendIfRoom(sender, message{Receipt: new(k.receiptFor(s))})
 	}
 }
 
@@ -102,16 +120,6 @@ func (k *keeper) admit(pace *rate.Limiter, slips []Slip) {
 	}
 }
 
-// choose lets a key leave a leaked code behind, but only while it waits. A member can issue itself a new one.
-// The key's own word is not enough, since it may have been proposed under the leaked code.
-func (k *keeper) choose(t Ticket) {
-	for _, u := range look(k.shelf, func(b *box) []use { return b.outgrown(t) }) {
-		if !k.cfg.View().Known(u.Key) {
-			k.shelf.add(record{Settled: &u})
-		}
-	}
-}
-
 func (k *keeper) save() bool {
 	err := k.shelf.save()
 	k.setTrouble(err)
@@ -139,7 +147,7 @@ func (k *keeper) serveDeposits() {
 // passOn sends a slip together with any rival, so that it never seems to be alone once this hub has died.
 func (k *keeper) passOn(d *deposit) {
 	v, slips := k.cfg.View(), look(k.shelf, func(b *box) []Slip { return b.slips[d.Slip.Ticket()] })
-	for _, hub := range d.Also[:min(len(d.Also), maxAlso)] {
+	for _, hub := range d.Also {
 		for _, s := range slips {
 			if v.IsVoucher(hub) && hub != v.Self {
 				k.sendInTurn(hub, message{Deposit: &deposit{Slip: s}})
@@ -153,7 +161,7 @@ func (k *keeper) serveQuestions() {
 		jobs := k.questions.take(k.ctx.Done(), 2*window)
 		k.sweep()
 		answers := lists.Map(jobs, func(j from[*question]) answer { return k.answer(j.sender, j.body) })
-		writes := func(j from[*question]) bool { return len(j.body.Issue)+len(j.body.Give)+len(j.body.Choose) > 0 }
+		writes := func(j from[*question]) bool { return len(j.body.Issue)+len(j.body.Give) > 0 }
 		unsaved := slices.ContainsFunc(jobs, writes) && !k.save()
 		for i, job := range jobs {
 			if unsaved && writes(job) {
@@ -169,17 +177,26 @@ const errUnsaved, errFull wire.Refusal = "unsaved", "over-quota"
 
 func (k *keeper) answer(asker wire.Key, q *question) answer {
 	a := answer{ID: q.ID}
-	if len(q.Issue) > 0 && !k.shelf.add(record{Issue: &issue{Issuer: asker, Ends: q.Ends, Tickets: q.Issue}}) {
+	if len(q.Issue) > 0 && !k.issue(&issue{Issuer: asker, Ends: q.Ends, Tickets: q.Issue}) {
 		a.Refusal = errFull
 	}
 	k.admit(k.taking, q.Give)
-	for _, t := range q.Choose {
-		k.choose(t)
-	}
 	return look(k.shelf, func(b *box) answer {
-		a.Holdings, a.Found = lists.Map(q.Read, b.read), b.find(q.Find)
+		a.Holdings, a.Logged, a.Found = lists.Map(q.Read, b.read), b.loggedUnder(q.Read), b.find(q.Find)
 		return a
 	})
+}
+
+// issue takes codes for no longer than Lifetime, and reports whether there was room.
+func (k *keeper) issue(in *issue) bool {
+	const skew = time.Hour // between the issuer's date and the hub's
+	if date, known := k.cfg.Date(); known {
+		if in.Ends <= date.Unix() {
+			return true
+		}
+		in.Ends = min(in.Ends, date.Add(Lifetime+skew).Unix())
+	}
+	return k.shelf.add(record{Issue: in})
 }
 
 // sweep ends codes only by the vouchers' date, since this machine's clock may be years ahead.
@@ -193,14 +210,18 @@ func (k *keeper) sweep() {
 
 func (k *keeper) keepHouse() {
 	for wait.For(k.ctx, wait.Coalesced(sweepEvery)) == nil {
+		v := k.cfg.View() // first, so that it has no member whose addition is unread
+		logged, unread := k.cfg.Logged()
+		k.shelf.learn(logged)
 		k.sweep()
-		v := k.cfg.View()
-		for u, rival := range look(k.shelf, func(b *box) map[use]Slip { return b.unsettled(v.Known) }) {
+		for u, rival := range look(k.shelf, func(b *box) map[Use]wire.Key { return b.unsettled(v.Known) }) {
 			if k.cfg.Report(k.ctx, u.Key, rival) != nil {
 				break // and try again later
 			}
 			k.shelf.add(record{Settled: &u})
 		}
-		k.save()
+		if k.save() {
+			k.setTrouble(unread)
+		}
 	}
 }

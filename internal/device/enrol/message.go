@@ -62,15 +62,13 @@ type question struct {
 	Find []keyID `cbor:"5,keyasint,omitempty"`
 	// Give hands the hub slips that others hold.
 	Give []Slip `cbor:"6,keyasint,omitempty"`
-	// Choose says that each of some codes is the one under which its only key is to be added.
-	Choose []Ticket `cbor:"7,keyasint,omitempty"`
 }
 
 // These are the most items in one question. Each list fits a datagram, but for Give.
 const perIssue, perRead, perFind, perGive = 48, 32, 32, 8
 
 func (q *question) fits() bool {
-	return len(q.Issue)+len(q.Choose) <= perIssue && len(q.Read) <= perRead && len(q.Find) <= perFind && len(q.Give) <= perGive
+	return len(q.Issue) <= perIssue && len(q.Read) <= perRead && len(q.Find) <= perFind && len(q.Give) <= perGive
 }
 
 // A reading names a ticket, and the slips that the asker has for it.
@@ -87,6 +85,8 @@ type answer struct {
 	Found    []Ticket  `cbor:"3,keyasint,omitempty"`
 	// Refusal says why the hub has not done what was asked.
 	Refusal wire.Refusal `cbor:"4,keyasint,omitempty"`
+	// Logged holds the additions that the hub's log records under the tickets in Read.
+	Logged []Use `cbor:"5,keyasint,omitempty"`
 }
 
 type holding struct {
@@ -95,8 +95,8 @@ type holding struct {
 	// Has stands for the hub's slips. They are left out if it is the asker's too.
 	Has   fingerprint
 	Slips []Slip
-	// Moved means that its only key has also used a code that has a rival.
-	Moved bool
+	// Reserved keeps the array's length, which the previous release checks.
+	Reserved bool
 }
 
 // A keyID is the start of a key. Two that are alike only bring a ticket too many.

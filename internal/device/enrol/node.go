@@ -4,7 +4,8 @@
 //	member <--Gather: slips--- hubs
 //
 // Each row of an inventory has a secret Code. The hubs are told only its Ticket, and keep the Slips that it has signed.
-// They are trusted with nothing, and nothing here admits anyone. The package has its own channel, file and
+// They are trusted with nothing, and nothing here admits anyone. The change that adds a device records its ticket, so any hub
+// can tell a second key from the log alone, whatever it has lost or never heard. The package has its own channel, file and
 // goroutines, and never waits for the replica on a peer's behalf. journal/enrolment-codes.md has the reasons.
 package enrol
 
@@ -47,7 +48,9 @@ type Config struct {
 	// Uplink is in bits a second, or 0.
 	Uplink float64
 	// Report tells the admins of a member whose code another key has used.
-	Report func(ctx context.Context, member wire.Key, rival Slip) error
+	Report func(ctx context.Context, member, rival wire.Key) error
+	// Logged returns the additions by code in the accepted log that it has not returned before, even with an error. One goroutine calls it.
+	Logged func() ([]Use, error)
 }
 
 // A Node is one device's part in enrolment: as a new device, a hub, or a member that asks the hubs.
@@ -100,16 +103,18 @@ func (n *Node) shelfName() string { return filepath.Join(n.cfg.Dir, shelfFile) }
 
 func (n *Node) open() { n.opening.Do(func() { n.running.Go(n.keep) }) }
 
-// keep reads the hub's file, and then serves.
+// keep reads the log and the hub's file, and then serves.
 func (n *Node) keep() {
-	s, err := openShelf(n.shelfName())
-	for ; err != nil; s, err = openShelf(n.shelfName()) {
+	logged, _ := n.cfg.Logged() // keepHouse tries again
+	s, err := openShelf(n.shelfName(), logged...)
+	for ; err != nil; s, err = openShelf(n.shelfName(), logged...) {
 		if n.setTrouble(err); wait.For(n.ctx, sweepEvery) != nil {
 			return
 		}
 	}
 	k := newKeeper(n, s)
 	n.keeper.Store(k)
+	n.running.Go(k.screenArrivals)
 	n.running.Go(k.serveDeposits)
 	n.running.Go(k.serveQuestions)
 	k.keepHouse()

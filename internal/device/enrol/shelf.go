@@ -24,20 +24,21 @@ type shelf struct {
 	// stale means that the file must be written whole: it is missing, a write has failed, or the box has forgotten something.
 	stale atomic.Bool
 
-	// mu is never held while waiting for the disk.
+	// mu is held for whole sweeps, so the port's reader never takes it. It is never held while waiting for the disk.
 	mu      sync.Mutex
 	box     *box
 	unsaved []record
 }
 
 // openShelf fails if a file is there and cannot be read, since it must then not be written over.
-func openShelf(name string) (*shelf, error) {
+func openShelf(name string, logged ...Use) (*shelf, error) {
 	text, err := store.ReadFile(name)
 	if err != nil {
 		return nil, err
 	}
 	store.RemoveLeftovers(name)
 	s := &shelf{name: name, box: newBox()}
+	s.box.learn(logged)
 	s.stale.Store(text == nil)
 	for line := range strings.FieldsSeq(string(text)) {
 		if r, err := wire.ParseToken[record](recordPrefix, line); err == nil {
@@ -58,14 +59,25 @@ func look[T any](s *shelf, f func(*box) T) T {
 // add changes the box, unless that would pass a limit. The record is durable after the next save.
 func (s *shelf) add(r record) (fits bool) {
 	return look(s, func(b *box) bool {
-		if r.Issue != nil && !b.hasRoom(r.Issue) {
-			return false
+		if r.Issue != nil {
+			fits, evicted := b.makeRoom(r.Issue)
+			if !fits {
+				return false
+			} else if evicted {
+				s.stale.Store(true)
+			}
 		}
 		if b.apply(r) {
 			s.unsaved = append(s.unsaved, r)
 		}
 		return true
 	})
+}
+
+func (s *shelf) learn(logged []Use) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.box.learn(logged)
 }
 
 func (s *shelf) sweep(date int64, gone func(wire.Key) bool) {
@@ -82,7 +94,7 @@ func (s *shelf) save() error {
 	records := look(s, func(b *box) (due []record) {
 		const slack = 1000 // renewals would otherwise grow the file for ever
 		due, s.unsaved = s.unsaved, nil
-		if whole = whole || s.appended > slack+(slipsPerCode+1)*len(b.issuers); whole {
+		if whole = whole || s.appended > slack+(slipsPerCode+1)*(len(b.issuers)+len(b.rivalled)); whole {
 			return b.records()
 		}
 		return due

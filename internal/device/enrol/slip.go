@@ -3,6 +3,7 @@ package enrol
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
@@ -42,7 +43,29 @@ func (s Slip) Ticket() Ticket { return ticketOf(s.Code) }
 
 // Member returns the device as it asks to be added.
 func (s Slip) Member() roster.Member {
-	return roster.Member{Key: s.Key, Tunnel: s.Tunnel, Name: s.Name}
+	return roster.Member{Key: s.Key, Tunnel: s.Tunnel, Name: s.Name}.Under(s.Ticket())
+}
+
+// A Use is one key's use of one code.
+type Use struct {
+	_      struct{} `cbor:",toarray"`
+	Key    wire.Key
+	Ticket Ticket
+}
+
+// UsesIn returns those that a change records.
+func UsesIn(c *roster.Change) (uses []Use) {
+	for i := range c.Add {
+		if t, recorded := c.Add[i].Ticket(); recorded {
+			uses = append(uses, Use{Key: c.Add[i].Key, Ticket: t})
+		}
+	}
+	return uses
+}
+
+// Users returns each key that has used a code, once: first those that the log has added under it, and then those of its slips.
+func Users(logged []wire.Key, slips []Slip) []wire.Key {
+	return slices.Concat(logged, lists.Without(lists.Map(slips, func(s Slip) wire.Key { return s.Key }), logged))
 }
 
 // Verify reports whether every slip is sound.
@@ -75,7 +98,9 @@ const slipFile, slipPrefix = "slip", "qmesh-slip1"
 
 // Save puts the slip in a state directory, for the daemon to leave at the hubs.
 func (s Slip) Save(dir string) error {
-	return store.WriteFile(filepath.Join(dir, slipFile), []byte(wire.Token(slipPrefix, s)+"\n"))
+	name := filepath.Join(dir, slipFile)
+	defer store.ShareOwner(dir, name) // the packaged daemon is not root
+	return store.WriteFile(name, []byte(wire.Token(slipPrefix, s)+"\n"))
 }
 
 // loadSlip returns nil if the device has not joined with a code.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"qmesh/internal/base/store"
@@ -34,6 +35,8 @@ type world struct {
 	loss     float64
 	machines map[wire.Key]*machine
 	reports  map[wire.Key]int
+	// log holds the additions by code.
+	log []Use
 }
 
 // A machine's fields belong to the world's lock.
@@ -124,20 +127,51 @@ func include(set *atomic.Pointer[map[wire.Key]struct{}], key wire.Key) {
 	set.Store(&next)
 }
 
+// add logs a device's addition under its slip's code.
+func (w *world) add(s Slip) {
+	w.locked(func() { w.log = append(w.log, UsesIn(&roster.Change{Add: []roster.Member{s.Member()}})...) })
+	include(&w.added, s.Key)
+}
+
+func (w *world) reportsOn(key wire.Key) (n int) {
+	w.locked(func() { n = w.reports[key] })
+	return n
+}
+
+// take hands a hub some slips, one after another.
+func (m *machine) take(slips ...Slip) {
+	for _, s := range slips {
+		m.deliver(s.Key, wire.Encode(message{Deposit: &deposit{Slip: s}}))
+		synctest.Wait()
+	}
+}
+
+// wipe restarts a hub without its file.
+func (m *machine) wipe() {
+	m.stop()
+	_ = os.Remove(m.shelfName())
+	m.start()
+}
+
 func (m *machine) start() {
 	w, r := m.w, m.w.org.Head.Roster
 	if !r.Has(m.key) {
 		r = roster.Empty()
 	}
+	read := 0
 	m.node = Start(Config{
 		Scope: w.org.Scope, Dir: m.dir, Port: m, Contacts: w.hubKeys(),
 		View: func() *view.View {
 			return &view.View{Self: m.key, Roster: r, Provisional: *w.added.Load(), Barred: *w.barred.Load()}
 		},
 		Date: func() (time.Time, bool) { return time.Now(), true },
-		Report: func(_ context.Context, member wire.Key, _ Slip) error {
+		Report: func(_ context.Context, member, _ wire.Key) error {
 			w.locked(func() { w.reports[member]++ })
 			return nil
+		},
+		Logged: func() (news []Use, _ error) {
+			w.locked(func() { news, read = w.log[read:], len(w.log) })
+			return news, nil
 		},
 	})
 }

@@ -55,11 +55,8 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 	if err = cmp.Or(err, o.refresh(ctx)); err != nil {
 		return err
 	}
-	roll := callRoll(o.view.Roster(), in, gathered.Slips)
+	roll := callRoll(o.view.Roster(), in, gathered)
 	o.slips = roll.slips
-	if err := o.choose(ctx, roll.ready, gathered.Moved); err != nil {
-		return err
-	}
 	for _, line := range roll.lines() {
 		o.notef("%s", line)
 	}
@@ -72,35 +69,32 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 		o.notef("There is nothing to propose.")
 		return nil
 	}
+	left := lists.Filter(roll.ready, func(row inventory.Row) bool { return !o.view.Roster().Has(roll.slips[row.Line].Key) })
+	if o.delegated() && len(left) > roster.MaxDelegatedDevices {
+		return o.runInParts(ctx, left)
+	}
 	if err = o.run(ctx, inventory.Table{Rows: roll.ready}); err == nil && o.asked && !o.delegated() && o.ledger.Roster().Authority().K > 1 {
 		o.notef("An admin who has the inventory can instead run this same command, which also checks each device against its row.")
 	}
 	return err
 }
 
-// choose tells the hubs under which code each key goes that has moved from a leaked one.
-// It leaves out a key that waits to be added under another name, whose rival must still stop that change.
-func (o *rollout) choose(ctx context.Context, ready []inventory.Row, moved map[enrol.Ticket]bool) error {
-	if len(moved) == 0 {
-		return nil
-	}
-	proposedAs := map[wire.Key][]string{}
-	for _, item := range lists.Filter(o.view.Survey().Waiting, func(item signer.Item) bool { return !item.Rejected }) {
-		for _, m := range item.Change().Add {
-			proposedAs[m.Key] = append(proposedAs[m.Key], m.Name)
+// runInParts makes as many requests as a delegate needs. It stops at the first that is not accepted.
+func (o *rollout) runInParts(ctx context.Context, rows []inventory.Row) error {
+	for some := range slices.Chunk(rows, roster.MaxDelegatedDevices) {
+		if err := o.afresh().run(ctx, inventory.Table{Rows: some}); err != nil {
+			return err
+		}
+		if err := o.refresh(ctx); err != nil {
+			return err
 		}
 	}
-	var chosen []enrol.Ticket
-	for _, row := range lists.Filter(ready, inventory.Row.ByCode) {
-		if slip := o.slips[row.Line]; moved[slip.Ticket()] && len(lists.Without(proposedAs[slip.Key], []string{row.Name})) == 0 {
-			chosen = append(chosen, slip.Ticket())
-		}
-	}
-	if len(chosen) == 0 {
-		return nil
-	}
-	_, err := o.svc.Gather(ctx, enrol.Query{Chosen: chosen})
-	return err
+	return nil
+}
+
+// afresh returns a roll-out of the same file that has read no row.
+func (o *rollout) afresh() *rollout {
+	return &rollout{sitting: o.sitting, defaults: o.defaults, csv: o.csv, slips: o.slips}
 }
 
 // bornOut returns other admins' changes that do just what some of the ready rows say. It fails if there are only changes that do not.
@@ -151,7 +145,7 @@ func (o *rollout) bearsOut(ctx context.Context, item signer.Item, ready map[stri
 		}
 		rows = append(rows, row)
 	}
-	again := rollout{sitting: o.sitting, defaults: o.defaults, csv: o.csv, slips: o.slips}
+	again := o.afresh()
 	if err := again.read(ctx, inventory.Table{Rows: rows}); err != nil {
 		return err
 	}
@@ -166,6 +160,11 @@ func (o *rollout) bearsOut(ctx context.Context, item signer.Item, ready map[stri
 		if ours.Key != m.Key {
 			return fmt.Errorf("it gives %s the key %s, and not %s", m.Name, m.Key.Short(), ours.Key.Short())
 		}
+		if _, recorded := m.Ticket(); !recorded { // by the previous release
+			ours.Addr = m.Addr
+		} else if ours.Addr != m.Addr {
+			return fmt.Errorf("it adds %s under another code than that of line %d", m.Name, rows[i].Line)
+		}
 		if !slices.Equal(wire.Encode(ours), wire.Encode(&m)) {
 			return fmt.Errorf("it gives %s other settings than line %d does", m.Name, rows[i].Line)
 		}
@@ -177,28 +176,46 @@ func (o *rollout) bearsOut(ctx context.Context, item signer.Item, ready map[stri
 }
 
 // checkRivals refuses a change that would add a key whose code another key has used, perhaps since it was proposed.
-// Without the inventory it cannot tell whose code that is. Where the hubs cannot be asked, they report a rival once the device is in.
+// Without the inventory it cannot tell whose code that is. If the change does not record the code, any that the key has used counts.
+// Where the hubs cannot be asked, they report a rival once the device is in.
 func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 	if !item.AddsByCode() || item.Decided || item.Stage == signer.Saved {
 		return nil
 	}
 	added := item.Change().Add
-	gathered, err := s.gather(ctx, enrol.Query{Keys: lists.Map(added, func(m roster.Member) wire.Key { return m.Key })})
+	var q enrol.Query
+	codes := map[wire.Key]enrol.Ticket{}
+	for _, m := range added {
+		if t, recorded := m.Ticket(); recorded {
+			q.Tickets, codes[m.Key] = append(q.Tickets, t), t
+		} else {
+			q.Keys = append(q.Keys, m.Key)
+		}
+	}
+	gathered, err := s.gather(ctx, q)
 	if err != nil {
 		s.notef("WARNING: the codes in %s were not checked: %s.", item.ID, failureLine(err))
 		return ctx.Err()
 	}
-	rivalled := map[wire.Key]bool{}
-	for _, slips := range gathered.Slips {
+	rivalled, heard := map[wire.Key]bool{}, map[wire.Key]bool{}
+	hasRival := func(key wire.Key, t enrol.Ticket) bool {
+		return len(lists.Without(enrol.Users(gathered.Logged[t], gathered.Slips[t]), []wire.Key{key})) > 0
+	}
+	for key, t := range codes {
+		rivalled[key] = hasRival(key, t)
+	}
+	for t, slips := range gathered.Slips {
 		for _, slip := range slips {
-			rivalled[slip.Key] = rivalled[slip.Key] || len(slips) > 1
+			if its, recorded := codes[slip.Key]; !recorded || its == t {
+				heard[slip.Key], rivalled[slip.Key] = true, rivalled[slip.Key] || hasRival(slip.Key, t)
+			}
 		}
 	}
 	var shared, unheard []string
 	for _, m := range added {
-		if rival, heard := rivalled[m.Key]; rival {
+		if rivalled[m.Key] {
 			shared = append(shared, m.Name)
-		} else if !heard {
+		} else if !heard[m.Key] {
 			unheard = append(unheard, m.Name)
 		}
 	}

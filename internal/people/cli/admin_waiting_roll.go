@@ -2,11 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
 	"qmesh/internal/device/enrol"
 	"qmesh/internal/people/inventory"
 )
@@ -23,31 +25,34 @@ type codeRoll struct {
 }
 
 // callRoll takes the membership as it will be after all that this admin has approved.
-func callRoll(r *roster.Roster, in codedInventory, gathered map[enrol.Ticket][]enrol.Slip) codeRoll {
+func callRoll(r *roster.Roster, in codedInventory, gathered api.Gathered) codeRoll {
 	roll := codeRoll{slips: map[int]enrol.Slip{}}
 	uses := keyUses{map[wire.Key]int{}, map[wire.TunnelKey]int{}}
 	for _, ticket := range in.tickets {
-		for _, slip := range gathered[ticket] {
+		for _, slip := range gathered.Slips[ticket] {
 			uses.keys[slip.Key]++
 			uses.tunnels[slip.Tunnel]++
 		}
 	}
 	for _, row := range in.Rows {
-		slips, known := gathered[in.tickets[row.Line]]
+		slips, known := gathered.Slips[in.tickets[row.Line]]
+		users := enrol.Users(gathered.Logged[in.tickets[row.Line]], slips)
 		switch {
 		case row.Phone():
 			roll.phones = append(roll.phones, row.Name)
 		case !row.ByCode():
 			roll.ready = append(roll.ready, row)
-		case len(slips) > 1:
-			roll.holdBack(row, rivalry(r, slips))
+		case len(users) > 1:
+			roll.holdBack(row, rivalry(r, users, slips))
 		case len(slips) == 1:
 			if doubt := doubtAbout(r, row, slips[0], uses); doubt != "" {
 				roll.holdBack(row, doubt)
 			} else {
 				roll.ready, roll.slips[row.Line] = append(roll.ready, row), slips[0]
 			}
-		case enrolled(r, row):
+		case enrolled(r, row), slices.ContainsFunc(users, r.Has):
+		case len(users) > 0:
+			roll.holdBack(row, usedUp)
 		case row.Code == "":
 			roll.uncoded = append(roll.uncoded, row.Name)
 		case !known:
@@ -65,18 +70,24 @@ type keyUses struct {
 	tunnels map[wire.TunnelKey]int
 }
 
+const usedUp = "its code was used by a device that has been removed. Delete the row, or give it a new code"
+
 const newCode = "Empty the row's code, run 'qmesh invite --csv', and have the real machine join with the new code"
 
 func describeSlip(s enrol.Slip) string {
 	return fmt.Sprintf("%s (calling itself %s)", s.Key.Short(), s.Name)
 }
 
-func rivalry(r *roster.Roster, slips []enrol.Slip) string {
-	text := fmt.Sprintf("%d keys have used its code: %s. ", len(slips), strings.Join(lists.Map(slips, describeSlip), " and "))
-	for _, slip := range slips {
-		if r.Has(slip.Key) {
-			return text + fmt.Sprintf("%s IS APPROVED ALREADY. Unless the real machine shows that key, reject the change that adds it, or remove it", slip.Key.Short())
+func rivalry(r *roster.Roster, users []wire.Key, slips []enrol.Slip) string {
+	described := lists.Map(users, func(key wire.Key) string {
+		if i := slices.IndexFunc(slips, func(s enrol.Slip) bool { return s.Key == key }); i >= 0 {
+			return describeSlip(slips[i])
 		}
+		return fmt.Sprintf("%s (added as %s)", key.Short(), r.Label(key))
+	})
+	text := fmt.Sprintf("%d keys have used its code: %s. ", len(users), strings.Join(described, " and "))
+	if i := slices.IndexFunc(users, r.Has); i >= 0 {
+		return text + fmt.Sprintf("%s IS APPROVED ALREADY. Unless the real machine shows that key, reject the change that adds it, or remove it", users[i].Short())
 	}
 	return text + newCode
 }
@@ -92,7 +103,7 @@ func doubtAbout(r *roster.Roster, row inventory.Row, slip enrol.Slip, uses keyUs
 	case member:
 		return fmt.Sprintf("the member %s has used its code. %s", known.Name, newCode)
 	case removed:
-		return "its code was used by a device that has been removed. Delete the row, or give it a new code"
+		return usedUp
 	case enrolled(r, row):
 		return fmt.Sprintf("a member has this name, and %s has used the code. To replace the member, name it in a column \"replace\"", describeSlip(slip))
 	case uses.keys[slip.Key] > 1:

@@ -96,7 +96,7 @@ func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) er
 	} else if err != nil {
 		return err
 	}
-	spent, err := spentCodes(ctx, svc, l.Roster(), in)
+	spent, unlogged, err := spentCodes(ctx, svc, l.Roster(), in)
 	if err != nil {
 		return fmt.Errorf("no code was written or renewed: %w", err)
 	}
@@ -127,14 +127,20 @@ func (a *app) inviteByCodes(ctx context.Context, svc api.Service, csv string) er
 	if err != nil {
 		return fmt.Errorf("the codes do not work until this is run again: %w", err)
 	}
+	if len(unlogged) > 0 { // a hub that is new to these codes must also be given their slips
+		if _, err := svc.Gather(ctx, enrol.Query{Tickets: unlogged}); err != nil {
+			return fmt.Errorf("a used code may work a second time until this is run again: %w", err)
+		}
+	}
 	a.warn(issued.Warnings)
 	a.notef("The hubs take requests under %s until %s: %s.", count(len(tickets), "code"), issued.Ends.Format(time.DateOnly), someOf(issued.Hubs, 8))
 	issued.Warnings = orEmpty(issued.Warnings)
 	return report(a, issued, func() { a.printf("%s", issued.Invitation) })
 }
 
-// spentCodes returns the lines whose codes have ended, and may have been used. The hubs have forgotten by whom, so a renewal would give each a second use.
-func spentCodes(ctx context.Context, svc api.Service, r *roster.Roster, in codedInventory) (map[int]bool, error) {
+// spentCodes returns the lines whose codes have ended, and may have been used. Unless the log says by whom, a renewal would give each a second use.
+// It also returns those that last, and of whose use only the hubs know.
+func spentCodes(ctx context.Context, svc api.Service, r *roster.Roster, in codedInventory) (spent map[int]bool, unlogged []enrol.Ticket, err error) {
 	removed := map[string]bool{}
 	for gone := range r.AllRemoved() {
 		removed[gone.Name] = true
@@ -143,15 +149,18 @@ func spentCodes(ctx context.Context, svc api.Service, r *roster.Roster, in coded
 		return row.ByCode() && row.Code != "" && (enrolled(r, row) || removed[row.Name])
 	})
 	if len(used) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	held, err := svc.Gather(ctx, enrol.Query{Tickets: lists.Map(used, func(row inventory.Row) enrol.Ticket { return in.tickets[row.Line] })})
-	spent := map[int]bool{}
+	spent = map[int]bool{}
 	for _, row := range used {
-		_, lasts := held.Slips[in.tickets[row.Line]]
-		spent[row.Line] = !lasts
+		t := in.tickets[row.Line]
+		slips, lasts := held.Slips[t]
+		if spent[row.Line] = !lasts; len(slips) > 0 && len(held.Logged[t]) == 0 {
+			unlogged = append(unlogged, t)
+		}
 	}
-	return spent, err
+	return spent, unlogged, err
 }
 
 func (a *app) writeCodes(csv string, file []byte, codes map[int]string) error {
