@@ -32,13 +32,8 @@ func (a Alert) message(scope wire.Scope) []byte {
 	return wire.Message(scope, "alert/1", a)
 }
 
-// check refuses an alert that could not be shown.
-func (a Alert) check() error {
-	if wire.Instant(a.Due).IsZero() {
-		return fmt.Errorf("%w: an alert is due between the years 1970 and 9999", wire.ErrMalformed)
-	}
-	return roster.CheckReason(a.Text)
-}
+// DueAt returns Due as a time. One that cannot be written is the zero time, so the next alert is overdue at once.
+func (a Alert) DueAt() time.Time { return wire.Instant(a.Due) }
 
 // SignAlert makes an alert.
 func SignAlert(scope wire.Scope, delegate wire.Signer, serial int64, due time.Time, text string) (a Alert, err error) {
@@ -91,7 +86,7 @@ func NewAlerts(host AlertHost) *Alerts { return &Alerts{host: host} }
 // Resume takes up the alerts that were kept before a restart.
 func (s *Alerts) Resume() {
 	for _, g := range s.host.Ledger().Roster().Delegations() {
-		if a, ok := s.host.KeptAlert(g.Key); ok && a.check() == nil {
+		if a, ok := s.host.KeptAlert(g.Key); ok {
 			s.held = append(s.held, &heldAlert{Word: Word{Alert: a}})
 		}
 	}
@@ -127,7 +122,7 @@ func (s *Alerts) Receive(from wire.Key, a Alert) error {
 	case !scope.Verify(wire.Claim{Key: a.Delegate, Message: a.message(scope), Sig: a.Sig}):
 		return fmt.Errorf("%w: an alert in the name of %s", wire.ErrForged, a.Delegate.Short())
 	}
-	if err := a.check(); err != nil {
+	if err := roster.CheckReason(a.Text); err != nil {
 		return err
 	}
 	if i < 0 {
@@ -141,7 +136,7 @@ func (s *Alerts) Receive(from wire.Key, a Alert) error {
 
 // judge makes an alert the delegate's word, and returns how long it has until the next is overdue.
 func (s *Alerts) judge(h *heldAlert, a Alert) time.Duration {
-	was, left := h.Word, time.UnixMilli(a.Due).Sub(s.host.Date())
+	was, left := h.Word, a.DueAt().Sub(s.host.Date())
 	if h.Word = (Word{a, left <= 0}); h.Text != was.Text || h.Silent != was.Silent {
 		s.host.Alerted(h.Word)
 	}

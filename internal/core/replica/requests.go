@@ -79,7 +79,7 @@ func (r *Replica) AlertEvent(w delegation.Word) view.Event {
 	e := view.Event{Kind: view.Alert, Key: w.Delegate, Detail: "the delegate " + g.Name}
 	if w.Silent {
 		e.Detail += fmt.Sprintf(" was due to report by %s and has not been heard here, so its work may have stopped; check its machine, or end it with 'qmesh delegate remove %s'",
-			time.UnixMilli(w.Due).UTC().Format(time.RFC3339), g.Name)
+			w.DueAt().Format(time.RFC3339), g.Name)
 	}
 	switch {
 	case !w.Raised():

@@ -60,7 +60,7 @@ func alertMatters(r *replica.Replica) (matters []notify.Matter) {
 
 func describeAlerts(s *api.Status, r *replica.Replica) {
 	for _, w := range r.Alerts() {
-		a := api.Alert{Delegate: w.Delegate, Serial: w.Serial, Due: time.UnixMilli(w.Due).UTC(), Text: w.Text}
+		a := api.Alert{Delegate: w.Delegate, Serial: w.Serial, Due: w.DueAt(), Text: w.Text}
 		if w.Raised() {
 			a.Warning = r.AlertEvent(w).Detail
 			s.Warnings = append(s.Warnings, a.Warning)
