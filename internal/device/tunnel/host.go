@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/host/fence"
@@ -15,6 +16,7 @@ import (
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
 	"qmesh/internal/network/transport"
 )
 
@@ -24,26 +26,30 @@ func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
 
 func (t *Tunnel) openHost() (err error) {
 	var monitor *netmon.Monitor
-	addressesOf := func(wire.Key) []netip.AddrPort { return nil }
+	locate := func(wire.Key) guard.Whereabouts { return guard.Whereabouts{} }
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
-		monitor = mux.HostMonitor()
-		addressesOf = func(key wire.Key) []netip.AddrPort {
-			_, own := mux.AddressesOf(key)
-			if way := mux.Route(key); way.Relay == (wire.Key{}) { // a machine on many LANs lists only some
-				own = append(own, way.Addr)
-			}
-			return own
-		}
+		monitor, locate = mux.HostMonitor(), func(key wire.Key) guard.Whereabouts { return whereabouts(mux, key) }
 	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
 		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		Astray: func() bool { return t.seat.Astray() }, AddressesOf: addressesOf,
+		Astray: func() bool { return t.seat.Astray() }, Locate: locate,
+		Seek: func(gateway wire.Key) { t.prove(gateway, onlink.Answer{}) }, // which answers nothing, but any message finds a route
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host
 	}
 	return err
+}
+
+func whereabouts(mux *transport.Mux, key wire.Key) guard.Whereabouts {
+	w := guard.Whereabouts{Beaconed: mux.Beaconed(key)}
+	if way := mux.Route(key); way.Kind == route.LAN {
+		w.Answers = way.Addr.Addr()
+	}
+	_, own := mux.AddressesOf(key)
+	w.Recorded = lists.Map(own, netip.AddrPort.Addr)
+	return w
 }
 
 func (t *Tunnel) keepFence() {

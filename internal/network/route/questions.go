@@ -76,6 +76,9 @@ func (n *Node) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPo
 	return n.ev.Dir.Endpoints(key), nil
 }
 
+// Beaconed returns the address from which a key's last beacon came, if it is a neighbour. Anyone on the LAN can send one.
+func (n *Node) Beaconed(key wire.Key) netip.Addr { return n.ev.Site.Addr(key).Addr() }
+
 // FetchRecord is directory.Directory.Fetch.
 func (n *Node) FetchRecord(now time.Duration, hub wire.Key) (asked bool) {
 	return n.At(now).ev.Dir.Fetch(hub)

@@ -72,8 +72,9 @@ type Config struct {
 	Layout        func() *policy.Layout
 	// Astray is pair.Seat's.
 	Astray func() bool
-	// AddressesOf returns a member's own addresses, as far as they are known.
-	AddressesOf func(wire.Key) []netip.AddrPort
+	// Locate says what is known of a member's addresses, and Seek has a route to it found.
+	Locate func(wire.Key) Whereabouts
+	Seek   func(wire.Key)
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -228,7 +229,7 @@ func (g *Guards) update() (pause time.Duration) {
 	}
 	s.Astray = wasAstray || g.cfg.Astray()
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
-	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.AddressesOf)
+	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.Locate, g.cfg.Seek)
 	s.Callers = callers(s.Callers, layout, g.local)
 	s.Familiar = familiar(s.Learned, g.local)
 	obstacles := g.enforce(s)

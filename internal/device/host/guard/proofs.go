@@ -5,10 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/host/netplan"
 	"qmesh/internal/device/host/onlink"
@@ -168,30 +166,4 @@ func prove(asker *onlink.Asker, known netplan.Learned, l *policy.Layout, v *view
 // vouches reports whether a claim's gateway or standby may say where its hosts are.
 func vouches(c policy.Claim, witness wire.Key, l *policy.Layout, v *view.View) bool {
 	return !c.Vacant && !v.IsBarred(witness) && !l.Shadowed(c)
-}
-
-// findGateways gives each proof its gateway's address on the link: one that the machine has as a router, or else a pair's, or else any.
-func findGateways(proofs []netplan.Proof, r *roster.Roster, n netplan.Neighbourhood, addressesOf func(wire.Key) []netip.AddrPort) []netplan.Proof {
-	proofs = slices.Clone(proofs)
-	for i, p := range proofs {
-		witness, ok := r.Member(p.Gateway)
-		if !ok {
-			continue
-		}
-		onLAN := func(a netip.Addr) bool {
-			return slices.ContainsFunc(n.Networks, func(local netplan.Network) bool { return local.Own == p.Own && local.Prefix.Contains(a) })
-		}
-		known := lists.Filter(r.Principal(witness).Shared, onLAN)
-		if len(known) > 0 && p.Via.IsValid() && !slices.Contains(known, p.Via) && routerMAC(p.Link, known[0]) == "" {
-			known = nil // a new pair has yet to take its address
-		}
-		for _, own := range addressesOf(p.Gateway) {
-			if onLAN(own.Addr()) {
-				known = append(slices.Clip(known), own.Addr())
-				break // a later one may be that of the router's NAT
-			}
-		}
-		proofs[i].Via = slices.Concat(lists.Among(known, n.Routers), known, []netip.Addr{p.Via})[0]
-	}
-	return proofs
 }
