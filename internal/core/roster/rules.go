@@ -133,6 +133,9 @@ func (n Network) admitsOwn(r Rule) bool { return r.in(n.Name).From.Network == n.
 // EditsRules reports whether the edit changes rules by their difference.
 func (e *NetworkEdit) EditsRules() bool { return len(e.Allow)+len(e.Revoke) > 0 || e.Open || e.Only }
 
+// TakesFrom reports whether the edit took away some of what a rule would allow.
+func (e *NetworkEdit) TakesFrom(rule Rule) bool { return e.forbids(rule, new(editBudget)) }
+
 // forbids reports whether a rule allows some of what a precedent took away.
 // Once the work is spent, it says so of every rule.
 func (e *NetworkEdit) forbids(rule Rule, work *budget) bool {

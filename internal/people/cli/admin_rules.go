@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// A rulesEdit returns a network's new rules.
+// A rulesEdit returns a network's new rules. A withdrawal has none, since it goes by more than those of one roster.
 type rulesEdit func(r *roster.Roster, network roster.Network, args []string) ([]roster.Rule, error)
 
 func (a *app) rulesCommand() *cobra.Command {
@@ -28,7 +27,14 @@ func (a *app) rulesCommand() *cobra.Command {
 			Use: use, Short: short, Args: operands(words[1:]...),
 			Example: fmt.Sprintf("  qmesh rules %s clinic-a %s--key admin1.key", words[0], example),
 		}, func(s *sitting, r *roster.Roster, args []string) (roster.Change, error) {
-			return s.rulesChange(r, words[0], edit, args)
+			names, err := r.Matching(args[0])
+			switch {
+			case err != nil:
+				return roster.Change{}, withNext(err, "see 'qmesh rules show'")
+			case edit == nil:
+				return newWithdrawal(r, s.ledger.Roster(), s.view.Survey().Waiting, args[1:]).from(names)
+			}
+			return s.rulesChange(r, names, words[0], edit, args)
 		})
 	}
 	quoted := "'" + policy.RuleExample + "' "
@@ -47,23 +53,14 @@ A rule may end with "from WHEN" and "until WHEN". WHEN is a time such as
 Check a flow with "qmesh why".`,
 		a.rulesShowCommand(),
 		member("add NETWORK RULE...", "Propose further rules", quoted, addRules),
-		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, removeRules),
+		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, nil),
 		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules()),
 		member("clear NETWORK", "Propose that a network's members reach each other freely", "",
 			func(*roster.Roster, roster.Network, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
 }
 
 // rulesChange edits each network that a name or a pattern stands for.
-func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, args []string) (c roster.Change, _ error) {
-	names, err := r.Matching(args[0])
-	if err != nil {
-		return c, withNext(err, "see 'qmesh rules show'")
-	}
-	if verb == "remove" {
-		if names, err = holders(r, names, args[1:]); err != nil {
-			return c, err
-		}
-	}
+func (s *sitting) rulesChange(r *roster.Roster, names []string, verb string, edit rulesEdit, args []string) (c roster.Change, _ error) {
 	var changes bool
 	for _, name := range names {
 		network, _ := r.Network(name)
@@ -94,12 +91,16 @@ func editedRules(r *roster.Roster, network roster.Network, verb string, edit rul
 	case len(rules)+len(network.Rules) == 0 && verb == "set":
 		return nil, fmt.Errorf("neither %s nor %s has a rule, so this would change nothing", args[0], network.Name)
 	case len(rules) == 0 && verb != "clear":
-		return nil, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
-			"run 'qmesh rules clear %s' if you mean that", network.Name)
+		return nil, errNoRuleLeft(network.Name)
 	case verb == "add" && network.Open() && lists.Every(rules, func(rule roster.Rule) bool { return isAVisit(network.Name, rule) }):
 		return nil, errVisitCloses(r, network.Name)
 	}
 	return rules, nil
+}
+
+func errNoRuleLeft(network string) error {
+	return withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network),
+		"run 'qmesh rules clear %s' if you mean that", network)
 }
 
 // isAVisit reports whether a rule lets outsiders into a network for a time.
@@ -184,41 +185,6 @@ func standsFor(typed, rule roster.Rule) bool {
 		rule.Among = typed.Among
 	}
 	return rule.Equal(typed)
-}
-
-// meant returns the test for a network's rules that a text names.
-func meant(r *roster.Roster, network roster.Network, text string) (is func(roster.Rule) bool, _ error) {
-	typed, err := policyfile.NewRuleList(r, network.Rules).Parse(text, typedTime(time.Now()))
-	return func(rule roster.Rule) bool { return err == nil && standsFor(typed, rule) }, err
-}
-
-// holders returns those of some networks that have any of some rules. Each rule must be somewhere.
-func holders(r *roster.Roster, names, texts []string) ([]string, error) {
-	holds := map[string]bool{}
-	for _, text := range texts {
-		var found bool
-		var unread error
-		for _, name := range names {
-			network, _ := r.Network(name)
-			is, err := meant(r, network, text)
-			if unread = err; slices.ContainsFunc(network.Rules, is) {
-				found, holds[name] = true, true
-			}
-		}
-		if !found {
-			return nil, withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), unread), "see 'qmesh rules show'")
-		}
-	}
-	return lists.Filter(names, func(name string) bool { return holds[name] }), nil
-}
-
-func removeRules(r *roster.Roster, network roster.Network, texts []string) ([]roster.Rule, error) {
-	rules := slices.Clone(network.Rules)
-	for _, text := range texts {
-		is, _ := meant(r, network, text)     // holders has read it
-		rules = slices.DeleteFunc(rules, is) // a promotion can make two rules alike
-	}
-	return rules, nil
 }
 
 // everyNetwork heads a listing that "rules set" must not take for one network's rules.

@@ -240,3 +240,28 @@ func BenchmarkAPatternForEveryClinic(b *testing.B) {
 		})
 	}
 }
+
+func TestAFileUndoesAWithdrawalIfItGrantsAnyOfIt(t *testing.T) {
+	const first, byPattern = "network clinic-1\nany -> any icmp\n", "network:clinic-* -> any tcp/104"
+	r := clinics(2)
+	var past []roster.Change
+	byHand := func(text string) {
+		c := propose(t, r, text)
+		c.FromPolicy = false
+		r, past = apply(t, r, c), append(past, c)
+	}
+	expect := func(text string, want int) {
+		t.Helper()
+		if undone := Undone(r, propose(t, r, text), past, today); len(undone) != want {
+			t.Errorf("%q undoes %+v", text, undone)
+		}
+	}
+	byHand(first + byPattern)
+	r = apply(t, r, roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic-3"}}})
+	expect(first+byPattern, 0) // which only takes in the new clinic
+	byHand(first)
+	expect(first+byPattern, 1)
+	expect(first+"network:clinic-2 -> any tcp", 1)
+	expect(first+"network:clinic-3 -> any tcp/104", 0)
+	expect(first+"network:clinic-* -> any tcp/443", 0)
+}

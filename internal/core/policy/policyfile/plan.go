@@ -91,11 +91,10 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 	for _, edit := range c.Networks {
 		past := newestFirst[edit.Name]
 		present, _ := r.Network(edit.Name)
-		// reverses quotes the first of some parts that the last change to have any of them had.
-		reverses := func(parts ...roster.NetworkEdit) {
+		// reverses notes the newest edit of which the file would reverse some part.
+		reverses := func(partOf func(past roster.NetworkEdit) roster.NetworkEdit) {
 			for _, u := range past {
-				if i := slices.IndexFunc(parts, u.had); i >= 0 {
-					u.Part = parts[i]
+				if u.Part = partOf(u.Part); u.Part.EditsRules() {
 					u.Part.Name = edit.Name
 					if !earlier[u.Index].FromPolicy && !slices.ContainsFunc(found, func(o Undoing) bool { return reflect.DeepEqual(o, u) }) {
 						found = append(found, u)
@@ -104,21 +103,24 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 				}
 			}
 		}
-		opening := roster.NetworkEdit{Open: true}
 		for _, rule := range edit.Allow {
-			parts := []roster.NetworkEdit{{Revoke: []roster.Rule{rule}}}
-			if stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) }); stood || present.Open() {
-				parts = append(parts, opening)
-			}
-			reverses(parts...)
+			stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
+			reverses(func(past roster.NetworkEdit) roster.NetworkEdit {
+				if gone := regranted(past, present, rule, now); gone != nil {
+					return roster.NetworkEdit{Revoke: gone}
+				}
+				return roster.NetworkEdit{Open: past.Open && (stood || present.Open())}
+			})
 		}
 		for _, rule := range edit.Revoke {
-			if !rule.Ends.PassedBy(now) {
-				reverses(roster.NetworkEdit{Allow: []roster.Rule{rule}})
+			if _, widened := (roster.Network{Name: edit.Name, Rules: edit.Allow}).Covers(rule); !widened && !rule.Ends.PassedBy(now) {
+				reverses(func(past roster.NetworkEdit) roster.NetworkEdit {
+					return roster.NetworkEdit{Allow: lists.Filter(past.Allow, rule.Equal)}
+				})
 			}
 		}
 		if edit.Only && len(edit.Allow) == 0 {
-			reverses(opening)
+			reverses(func(past roster.NetworkEdit) roster.NetworkEdit { return roster.NetworkEdit{Open: past.Open} })
 		}
 		if i := slices.IndexFunc(past, func(u Undoing) bool { return u.Part.EditsRules() }); edit.Open && i >= 0 && !earlier[past[i].Index].FromPolicy {
 			found = append(found, past[i])
@@ -127,12 +129,15 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 	return found
 }
 
-// had reports whether a past edit did all that a part does.
-func (u Undoing) had(part roster.NetworkEdit) bool {
-	among := func(some, all []roster.Rule) bool {
-		return lists.Every(some, func(rule roster.Rule) bool { return slices.ContainsFunc(all, rule.Equal) })
+// regranted returns a rule that a past edit withdrew, if a new one gives back any of it that the network does not allow today.
+func regranted(past roster.NetworkEdit, present roster.Network, rule roster.Rule, now time.Time) []roster.Rule {
+	for _, gone := range past.Revoke {
+		taken := roster.NetworkEdit{Name: present.Name, Revoke: []roster.Rule{gone}, Keep: present.Rules}
+		if !gone.Ends.PassedBy(now) && taken.TakesFrom(rule) {
+			return taken.Revoke
+		}
 	}
-	return among(part.Allow, u.Part.Allow) && among(part.Revoke, u.Part.Revoke) && (u.Part.Open || !part.Open)
+	return nil
 }
 
 // asNamedNow returns past rules as a file would mean them today: of a replaced device's successor, or of a removed one's namesake.
