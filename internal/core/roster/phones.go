@@ -67,9 +67,8 @@ func (r *Roster) DialledKeys(gateway wire.Key) (keys []wire.TunnelKey, complete 
 // PrivateBlocks are in every phone's settings, besides the ranges and subnets that the mesh had when those were made.
 var PrivateBlocks = []netip.Prefix{netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("172.16.0.0/12"), netip.MustParsePrefix("10.0.0.0/8")}
 
-// Unlisted returns a change's subnets and ranges that a phone with settings made from r would send to in the clear.
-func (r *Roster) Unlisted(c *Change) []netip.Prefix {
-	var added []netip.Prefix
+// named returns the subnets and ranges that a change spells out. A replacement can inherit others.
+func (c *Change) named() (added []netip.Prefix) {
 	for _, m := range c.Add {
 		added = append(added, m.Routes...)
 	}
@@ -79,6 +78,22 @@ func (r *Roster) Unlisted(c *Change) []netip.Prefix {
 	for _, e := range c.Networks {
 		added = append(added, e.Range)
 	}
+	return added
+}
+
+// Unlisted returns a later roster's subnets and ranges that a phone with settings made from r would send to in the clear.
+func (r *Roster) Unlisted(later *Roster) []netip.Prefix {
+	var held []netip.Prefix
+	for _, m := range later.routers {
+		held = append(held, m.Routes...)
+	}
+	for _, pool := range later.Pools() {
+		held = append(held, pool.Range)
+	}
+	return r.unlisted(held)
+}
+
+func (r *Roster) unlisted(added []netip.Prefix) []netip.Prefix {
 	var b netipx.IPSetBuilder
 	for _, block := range PrivateBlocks {
 		b.AddPrefix(block)
@@ -97,14 +112,22 @@ func (r *Roster) Unlisted(c *Change) []netip.Prefix {
 	return slices.DeleteFunc(added, listed.ContainsPrefix)
 }
 
-// CheckPhones refuses a change after which some phone would send to the mesh's addresses in the clear.
-func (r *Roster) CheckPhones(c *Change) error { return errUnlisted(r.unguardable(c)) }
-
-func (r *Roster) unguardable(c *Change) []netip.Prefix {
-	if !slices.ContainsFunc(r.phones[:], func(bucket []hint) bool { return len(bucket) > 0 }) {
+// CheckPhones refuses a change that makes after, if a phone could then send to the mesh's addresses in the clear. Should the first phone
+// come meanwhile, the log leaves out only what the change spells out. So a public subnet that would return unnamed is refused even with no phone.
+func (r *Roster) CheckPhones(c *Change, after *Roster) error {
+	unlisted := r.Unlisted(after)
+	if inherited := lists.Without(unlisted, c.named()); len(inherited) > 0 {
+		return fmt.Errorf("%w: this would bring back %s, which was released, and phones could send there unencrypted: "+
+			"first run 'qmesh route remove' with the old gateway and that subnet", ErrInvalid, inherited[0])
+	}
+	if !r.hasPhones() {
 		return nil
 	}
-	return r.Unlisted(c)
+	return errUnlisted(unlisted)
+}
+
+func (r *Roster) hasPhones() bool {
+	return slices.ContainsFunc(r.phones[:], func(bucket []hint) bool { return len(bucket) > 0 })
 }
 
 func errUnlisted(unlisted []netip.Prefix) error {
@@ -115,12 +138,12 @@ func errUnlisted(unlisted []netip.Prefix) error {
 		ErrInvalid, unlisted[:min(len(unlisted), MaxRoutes)], PrivateBlocks)
 }
 
-// withoutUnlisted returns the part of a change that CheckPhones accepts. A tool that had not heard of the first phone could not check.
+// withoutUnlisted returns a change without the subnets and ranges that phones would not tunnel. A tool that had not heard of the first phone could not check.
 func (d *draft) withoutUnlisted(c *Change) *Change {
-	if d.Format() < PhoneFormat {
+	if d.Format() < PhoneFormat || !d.hasPhones() {
 		return c
 	}
-	unlisted := d.unguardable(c)
+	unlisted := d.unlisted(c.named())
 	if len(unlisted) == 0 {
 		return c
 	}

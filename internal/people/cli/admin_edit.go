@@ -141,6 +141,12 @@ func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEd
 	return edits
 }
 
+// absorbers returns the routes that a gateway keeps, and that hold some machines of those that it gives up.
+// The log releases a subnet unless the same change gives its numbers to someone, so the change names these again.
+func absorbers(gateway *roster.Member, dropped []netip.Prefix) []netip.Prefix {
+	return lists.Filter(lists.Without(gateway.Routes, dropped), func(kept netip.Prefix) bool { return slices.ContainsFunc(dropped, kept.Overlaps) })
+}
+
 // retirement checks that a member has some routes, has left them guarded, or stands by for them. For a standby it returns the mark of a retirement.
 // A promotion counts only once it is accepted, since until then the other admins are shown a standby.
 func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.Prefix) (*roster.Pairing, error) {
@@ -178,7 +184,9 @@ func (a *app) routeCommand() *cobra.Command {
 			case member && standby:
 				edit.Standby, err = s.pairing(cmd.Context(), r, m, subnets, addresses)
 			case member && edit.DropRoutes != nil:
-				edit.Standby, err = s.retirement(r, m, edit.DropRoutes)
+				if edit.Standby, err = s.retirement(r, m, edit.DropRoutes); edit.Standby == nil {
+					edit.AddRoutes = absorbers(m, edit.DropRoutes)
+				}
 			}
 			return roster.Change{Edit: append(handOver(r, edit), edit)}, err
 		})

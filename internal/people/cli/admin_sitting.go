@@ -257,9 +257,6 @@ func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, er
 		return item, withNext(err, "nothing was signed")
 	}
 	if isNew := item.Stage == ""; isNew && !p.Reseat && !s.delegated() {
-		if err := s.view.Roster().CheckPhones(&p.Change); err != nil {
-			return item, err
-		}
 		var amended bool
 		p.Change, amended, err = s.withClosing(ctx, p.Change)
 		if amended {

@@ -1,0 +1,8 @@
+# Widening a route unguarded it
+
+- **Found by** an independent tester (a model) of the clients.
+- **How it showed.** A gateway got a /23, and the /24 within it was withdrawn. A laptop that had left the clinic then sent to the /24's machines in the clear, though they were still routed.
+- **Cause.** The log takes a withdrawn route for a release unless the same change gives its numbers to someone. It does not look at the routes that the gateway keeps.
+- **Fix.** Format 6 must apply entries as it always has, so the tool says what is meant: `route remove` names again each kept route that overlaps a withdrawn one. The log then has the wider subnet absorb the narrower.
+- **Cost.** The prompt has one more line. A tool of 9ee9c0cb still proposes the release, with its warning.
+- **Test.** The end of `admin_handover.txtar` in `internal/people/cli`.
