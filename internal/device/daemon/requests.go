@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
