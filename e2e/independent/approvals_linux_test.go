@@ -197,7 +197,7 @@ func (w *world) upgrade(devices ...*device) {
 func TestAHalfUpgradedMeshSwitches(t *testing.T) {
 	w := newFeatureWorld(t)
 	sites := w.clinics(5, easyNAT, hardNAT)
-	previous := builds.Previous.Build(t, "qmesh")
+	previous := builds.Sixth.Build(t, "qmesh")
 	for _, d := range w.devices {
 		d.release = previous
 	}

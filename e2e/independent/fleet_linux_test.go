@@ -295,7 +295,7 @@ func TestCodesAndLeaversInAHalfUpgradedMesh(t *testing.T) {
 	w := newFleetWorld(t)
 	sites := w.clinics(4, easyNAT, hardNAT)
 	van, _ := w.roamer("van", hardNAT, "clinic0")
-	previous := builds.Previous.Build(t, "qmesh")
+	previous := builds.Sixth.Build(t, "qmesh")
 	for _, d := range w.devices {
 		d.release = previous
 	}

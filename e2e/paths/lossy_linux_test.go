@@ -118,7 +118,7 @@ func TestKernelAScannersLossesAreRepairedThroughARelay(t *testing.T) {
 func TestKernelThePreviousReleaseSeesNoRepairs(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "tc")
-	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	old, current := builds.Sixth.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	for upgraded, name := range []string{"the sender is upgraded", "the receiver is upgraded"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

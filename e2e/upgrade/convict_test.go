@@ -15,7 +15,7 @@ import (
 
 // In format 4, the previous release counts a convict's signature, and this one does not. They must still bar the same keys.
 func TestAHalfUpgradedMeshBarsTheSameKeysBesideAConvict(t *testing.T) {
-	l := labtest.StartOn(t, builds.Release{Commit: builds.Previous.Commit, Format: 4}, `{seed: 1, admins: 5, sites: [{name: clinic, count: 4, devices: 3}]}`)
+	l := labtest.StartOn(t, builds.Release{Commit: builds.Sixth.Commit, Format: 4}, `{seed: 1, admins: 5, sites: [{name: clinic, count: 4, devices: 3}]}`)
 	const upgraded, old, stolen, kept = "clinic1-1", "clinic2-1", "clinic3-1", "clinic3-2"
 	remove := func(at, device string, admins ...int) {
 		for _, admin := range admins {

@@ -18,7 +18,7 @@ func TestAnOldLogFinishesWhatWaitsAndSwitchesBesideThePreviousRelease(t *testing
 	t.Parallel()
 	for _, format := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
-			l := labtest.StartOn(t, builds.Release{Commit: builds.Previous.Commit, Format: format}, `{seed: 3, admins: 3, quorum: 2, sites: [{name: clinic, count: 2, devices: 3}]}`)
+			l := labtest.StartOn(t, builds.Release{Commit: builds.Sixth.Commit, Format: format}, `{seed: 3, admins: 3, quorum: 2, sites: [{name: clinic, count: 2, devices: 3}]}`)
 			const desk, old, stolen = "clinic1-1", "clinic2-1", "clinic2-2"
 			listed := func(id string) {
 				l.Wait(id+" is listed", rig.AdminPatience, func() bool { return strings.Contains(l.Run(desk, "pending"), id) })
@@ -37,7 +37,7 @@ func TestAnOldLogFinishesWhatWaitsAndSwitchesBesideThePreviousRelease(t *testing
 			l.WaitStatus("both are logged", rig.AdminPatience, func(s api.Status) bool { return s.Position > 0 && s.Waiting == 0 }, desk)
 			rig.WantText(t, l.Run(desk, "devices"), "tag:waited")
 
-			l.Sign("admin2", desk, "approve", proposeTheSwitch(l, desk, builds.Previous.Format))
+			l.Sign("admin2", desk, "approve", proposeTheSwitch(l, desk, builds.Sixth.Format))
 			l.Wait("the log is switched", rig.AdminPatience, func() bool { return strings.Contains(l.Run(desk, "log"), "format 5") })
 			l.Sign("admin3", desk, "approve", l.Sign("admin2", desk, "edit", desk, "--tag", "new"))
 			l.Wait("the log goes on", rig.AdminPatience, func() bool { return strings.Contains(l.Run(old, "devices"), "tag:new") })

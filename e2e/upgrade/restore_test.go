@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/proof/lab/scenario"
 )
 
-// The admins sign at an upgraded laptop, while the other laptops know nothing of challenges.
+// The admins sign at an upgraded laptop, while the other laptops run the previous release.
 func TestAHalfUpgradedMeshGoesOnAfterItsVoucherIsRestored(t *testing.T) {
 	const voucher, desk = "clinic-gateway", "clinic-1"
 	l := labtest.StartOn(t, builds.Previous, `{seed: 5, lease: 48h, admins: 3, sites: [{name: clinic, devices: 5}]}`)
@@ -25,7 +25,6 @@ func TestAHalfUpgradedMeshGoesOnAfterItsVoucherIsRestored(t *testing.T) {
 		l.WaitStatus("it waits for the admins", 30*time.Second, func(s api.Status) bool {
 			return rig.HasWarning(s, "quorum of admins") && len(s.Links) == 4
 		}, voucher)
-		time.Sleep(time.Second) // the previous release goes by the second in which a vote was cast
 		id := l.Sign("admin1", desk, "rotate")
 		l.Sign("admin2", desk, "approve", id)
 		l.WaitStatus("it goes on", 30*time.Second, rig.LeaseValid, "all")

@@ -15,7 +15,7 @@ func TestTheSwitchKeepsRoutedTransfersAndGuardsWhatMoved(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	const kept, moved, released = "192.168.1.0/24", "192.168.2.0/24", "192.168.3.0/24"
-	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	old, current := builds.Sixth.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	m := ns.NewMeshOf(t, old, 1)
 	on, off, heir, wiring := m.Join("on", "clinic"), m.Join("off", "clinic"), m.Join("heir", "clinic"), ns.NewSwitch(t)
 	m.Gateway.Plug(wiring, "192.168.1.1/24").Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")

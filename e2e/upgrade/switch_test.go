@@ -21,7 +21,7 @@ import (
 
 // One site is dark from before the upgrade until after the switch, and comes back on the previous release.
 func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
-	release := builds.Previous
+	release := builds.Sixth
 	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 5, devices: 3}],
 		traffic: [{kind: probes, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"]},
 			{kind: requests, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"], flows: 12}]}`)
@@ -90,7 +90,7 @@ func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
 
 // A desk or a tool may be the last thing to be upgraded, and a theft does not wait for that.
 func TestThePreviousToolRemovesADeviceWhileTheSwitchWaits(t *testing.T) {
-	release := builds.Previous
+	release := builds.Sixth
 	l := labtest.StartOn(t, release, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 4, devices: 2}]}`)
 	const desk, lateDesk, stolen, patience = "clinic1-1", "clinic2-1", "clinic3-1", time.Minute
 	l.Install("", "all")

@@ -25,8 +25,12 @@ func TestUpgradeOfALogInFormat3(t *testing.T) {
 }
 
 func TestBesideThePreviousRelease(t *testing.T) {
-	besideRelease(t, builds.Previous, "previous", "testdata/switch-subnets.txtar", "testdata/mixed-links.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar",
-		"testdata/mixed-files.txtar", "testdata/mixed-codes.txtar", "testdata/mixed-alerts.txtar", "testdata/going-back.txtar")
+	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-codes.txtar", "testdata/going-back.txtar")
+}
+
+func TestUpgradeOfALogInFormat5(t *testing.T) {
+	besideRelease(t, builds.Sixth, "previous", "testdata/switch-subnets.txtar", "testdata/mixed-switch.txtar", "testdata/mixed-reseat.txtar",
+		"testdata/mixed-files.txtar", "testdata/mixed-alerts.txtar")
 }
 
 // besideRelease gives a release's program a name, for scripts that run it as well as this one.

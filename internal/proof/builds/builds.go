@@ -25,10 +25,12 @@ var (
 	Third  = Release{"f160537", 3}
 	Fourth = Release{"58bc3ff", 3}
 	Fifth  = Release{"724c1cf4", 4}
-	// Previous is the only release whose daemons and tools work beside this tree's.
-	Previous = Release{"66a9f5b0", 5}
+	// Sixth cannot read the latest format, so the tests of a switch use it for a device that is left behind.
+	Sixth = Release{"66a9f5b0", 5}
+	// Previous is the only release whose daemons and tools must work beside this tree's.
+	Previous = Release{"9ee9c0cb", 6}
 	// Releases are those whose stored files the tests open.
-	Releases = []Release{First, Second, Third, Fourth, Fifth, Previous}
+	Releases = []Release{First, Second, Third, Fourth, Fifth, Sixth, Previous}
 )
 
 // Root returns the top of the repository.

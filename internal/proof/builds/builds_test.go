@@ -10,7 +10,7 @@ func TestTheProgramsBuild(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles every release")
 	}
-	for name, releases := range map[string][]Release{"qmesh": {First, Second, Fourth, Previous}, "qmesh-lab": {Previous}} {
+	for name, releases := range map[string][]Release{"qmesh": {First, Second, Fourth, Sixth, Previous}, "qmesh-lab": {Sixth, Previous}} {
 		for _, release := range releases {
 			t.Run(name+" of "+release.Commit, func(t *testing.T) {
 				t.Parallel()
