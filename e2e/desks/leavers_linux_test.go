@@ -13,6 +13,7 @@ import (
 )
 
 // timerManager stands in for systemctl. Starting the timer or its service runs the unit's command once, with its credential and capabilities.
+// A timer starts even if that command fails.
 const timerManager = `#!/bin/sh -e
 echo "$@" >>/run/calls
 [ "$1" != enable ] || exit 0
@@ -21,7 +22,7 @@ export CREDENTIALS_DIRECTORY=/run
 sed '1,/^SetCredentialEncrypted=passphrase/d' /run/qmesh-directory.service | tr -d ' \\' | systemd-creds decrypt --name=passphrase - /run/passphrase
 keep=$(sed -n 's/^CapabilityBoundingSet=/ /p' /run/qmesh-directory.service | sed 's/ CAP_/,+/g' | tr A-Z a-z)
 cd /
-eval "setpriv --bounding-set=-all$keep $(sed -n 's#/usr/bin/qmesh#/run/bin/qmesh#; s/\$\$/$/g; s/^ExecStart=//p' /run/qmesh-directory.service | tail -n 1)"
+eval "setpriv --bounding-set=-all$keep $(sed -n 's#/usr/bin/qmesh#/run/bin/qmesh#; s/\$\$/$/g; s/^ExecStart=//p' /run/qmesh-directory.service | tail -n 1)" || [ "$1" = restart ]
 `
 
 // The guide's commands run at the gateway. The webhook is at another member, which must hear of a refusal and obey each removal.
@@ -88,9 +89,18 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	directory.Await()
 
 	look := guide("From LDAP or Active Directory")
-	rig.WantText(t, run(look), "keep    desk-phone  Front desk  the directory has never had this owner", "remove  bea-phone   bea         has left")
+	accept := func(out string) string {
+		_, command, _ := strings.Cut(out, ", run: ")
+		command, _, _ = strings.Cut(command, "\n")
+		return run(command)
+	}
+	plan, _ := try(look)
+	rig.WantText(t, plan, "keep    desk-phone  Front desk  the directory has never had this owner", "keep    bea-phone   bea         has left, or is yet to start")
 	run(strings.Replace(look, "--dry-run", "--install", 1))
+	await("qmesh --state server status", "NOT removed: bea-phone", true)
+	accept(plan)
 	await("qmesh --state server devices", "bea-phone", false)
+	await("qmesh --state server status", "leavers says", false)
 	rig.WantText(t, run("cat /run/calls; cp $UNITS/qmesh-directory.timer /run; systemd-analyze verify --man=no /run/qmesh-directory.timer /run/qmesh-directory.service"), "enable qmesh-directory.timer")
 
 	const reaches, tick = "qmesh --state laptop ping server -c 1", "systemctl start qmesh-directory"
@@ -112,13 +122,7 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 
 	// The file lacks the 600 too, so a person must accept it.
 	out, _ := try(guide("From a CSV file"))
-	_, accept, _ := strings.Cut(out, "have left, run: ")
-	accept, _, _ = strings.Cut(accept, "\n")
-	rig.WantText(t, run(accept), "remove  eve-phone", "Cut off 1 device")
-	await("qmesh --state server status", `check the devices of "Front desk"`, true)
-	_, accept, _ = strings.Cut(run(guide("From a CSV file")), "keep their devices, run: ")
-	accept, _, _ = strings.Cut(accept, "\n")
-	run(accept)
+	rig.WantText(t, accept(out), "remove  eve-phone", "Cut off 1 device")
 	await("qmesh --state server status", "leavers says", false)
 	rig.WantText(t, run("qmesh devices"), "ann-phone", "cat-phone", "desk-phone")
 }

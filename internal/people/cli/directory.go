@@ -1,18 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
@@ -32,6 +36,8 @@ type staffSync struct {
 	unchecked []string
 	// sound is set once the run has a plan that it may carry out.
 	sound bool
+	// unreachable means that the server could not be read.
+	unreachable bool
 	// declined means that a person has not said yes to it, which is no matter for the admins.
 	declined bool
 	// memory is as the file at memoryFile holds it.
@@ -51,7 +57,7 @@ from "qmesh delegate add --remove-only".
 
 A leaver is someone whose account is disabled, or whom an earlier run saw and the
 directory no longer has. Devices with no owner, or with one that the directory
-has never had, are listed and left alone.
+has never had, are listed and left alone. Any doubt waits for a person.
 
 A list that is empty, cut short or past the limits removes nobody, and alerts the
 admins. So does any other failure, and so does every device if the runs stop.`,
@@ -168,7 +174,7 @@ func (y *staffSync) sync(ctx context.Context) error {
 	if len(plan.Objections) > 0 && y.accept != plan.ID {
 		return y.refuse(plan)
 	}
-	if claims := plan.Claims(); len(claims) > 0 && len(plan.Objections)+len(plan.Remove) == 0 {
+	if claims := plan.Claims(); len(claims) > 0 && len(plan.Objections) == 0 {
 		y.offer(plan, strings.Join(claims, ", and "))
 	}
 	y.sound, y.unchecked = true, plan.Unchecked
@@ -190,13 +196,14 @@ func together(errs ...error) (all error) {
 	return all
 }
 
-// plan also says if the list is too old to have this week's leavers.
+// plan also says if the list may lack some leavers.
 func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	if err := y.recall(); err != nil {
 		return p, nil, err
 	}
 	list, err := y.source.read(ctx, y.app)
 	if err != nil {
+		y.unreachable = y.source.changesAsItIsRead()
 		return p, nil, err
 	}
 	if err := y.catchUp(ctx); err != nil {
@@ -212,16 +219,43 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	if err != nil {
 		return p, nil, err
 	}
-	devices := y.devices()
-	p, err = staff.Compare(y.memory, list, devices, y.limits, removable)
+	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Given: givenIn(y.ledger)}
+	p, err = staff.Compare(y.memory, list, mesh, y.limits)
 	if p.RestsOnAbsence && y.source.changesAsItIsRead() {
 		var again staff.List
 		if again, err = y.source.read(ctx, y.app); err == nil {
-			list.Accounts = append(list.Accounts, again.Accounts...)
-			p, err = staff.Compare(y.memory, list, devices, y.limits, removable)
+			list.Join(again)
+			p, err = staff.Compare(y.memory, list, mesh, y.limits)
 		}
 	}
-	return p, staleness(list), err
+	return p, cmp.Or(list.Unread, staleness(list)), err
+}
+
+// givenIn dates each device's owner by the newest entries. One that none of them names was given before them all.
+func givenIn(l *chain.Ledger) func(wire.Key) time.Time {
+	read := sync.OnceValues(func() (given map[wire.Key]int64, before int64) {
+		given, before = map[wire.Key]int64{}, time.Now().UnixMilli()
+		for entry := range l.Lately() {
+			body, err := entry.Open()
+			if err != nil {
+				break
+			}
+			for _, c := range body.Changes {
+				before = cmp.Or(c.Made, before)
+				for _, m := range c.Add {
+					given[m.Key] = max(given[m.Key], before)
+				}
+				for _, e := range lists.Filter(c.Edit, func(e roster.MemberEdit) bool { return e.Owner != nil }) {
+					given[e.Key] = max(given[e.Key], before)
+				}
+			}
+		}
+		return given, before
+	})
+	return func(key wire.Key) time.Time {
+		given, before := read()
+		return time.UnixMilli(cmp.Or(given[key], before))
+	}
 }
 
 // catchUp makes sure that the device knows each owner as it is now. The agents do not check that.
@@ -276,7 +310,7 @@ func (y *staffSync) offer(p staff.Plan, condition string) {
 }
 
 func (y *staffSync) refuse(p staff.Plan) error {
-	y.offer(p, "all of these people have left")
+	y.offer(p, "the list is right, and all of these people have left")
 	return withNext(fmt.Errorf("nobody was removed: %s", strings.Join(p.Objections, ", and ")), "mend the export, or check the plan and accept it")
 }
 

@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/delegation"
@@ -62,9 +64,21 @@ func (y *staffSync) alert(ctx context.Context, text string) error {
 		return err
 	}
 	short := strings.ToValidUTF8(text[:min(len(text), roster.MaxReason)], "")
+	if y.unreachable && sameButForNumbers(short, last.Text) { // such as a connection's port, or the time
+		short = last.Text
+	}
 	a, err := delegation.SignAlert(y.ledger.Scope(), y.key, max(time.Now().UnixMilli(), last.Serial+1), due, short)
 	if err != nil {
 		return err
 	}
 	return y.svc.Alert(ctx, a)
+}
+
+var number = regexp.MustCompile(`\d+`)
+
+// sameButForNumbers allows for a longer number having pushed more of a text past the most that an alert holds.
+func sameButForNumbers(a, b string) bool {
+	cut := min(len(a), len(b)) > roster.MaxReason-utf8.UTFMax
+	a, b = number.ReplaceAllString(a, ""), number.ReplaceAllString(b, "")
+	return a == b || cut && (strings.HasPrefix(a, b) || strings.HasPrefix(b, a))
 }

@@ -102,7 +102,7 @@ func (y *staffSync) askForAll(ctx context.Context, all []staff.Finding) (refusal
 	}
 	var fresh, again []staff.Finding
 	for _, f := range all {
-		switch asking := y.memory.Going[f.Key]; {
+		switch asking := y.memory.Asking(f.Key); {
 		case slices.Contains(asked, f.Key):
 		case asking.First.IsZero():
 			fresh = append(fresh, f)
@@ -168,7 +168,8 @@ func (y *staffSync) ask(ctx context.Context, keys []wire.Key) ([]delegation.Requ
 		var r delegation.Request
 		if r, err = y.signRequest(ctx, item.Change()); err == nil {
 			for _, key := range keys {
-				y.memory.Going[key] = y.memory.Going[key].At(time.Now())
+				asking := y.memory.Asking(key)
+				*asking = asking.At(time.Now())
 			}
 			return []delegation.Request{r}, nil
 		}

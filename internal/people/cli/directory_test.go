@@ -9,6 +9,7 @@ import (
 	"github.com/go-ldap/ldap/v3"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"qmesh/internal/core/roster"
 	"qmesh/internal/proof/slapd"
 )
 
@@ -48,4 +49,18 @@ func TestAnAccountThatOneReadingMissesHasNotLeft(t *testing.T) {
 		return setUpScript(env)
 	}
 	testscript.Run(t, params)
+}
+
+func TestAFailureIsTheSameFromAnotherPort(t *testing.T) {
+	long := strings.Repeat("x", roster.MaxReason)
+	for pair, want := range map[[2]string]bool{
+		{"read tcp 127.0.0.1:40001: reset", "read tcp 127.0.0.1:5002: reset"}:    true,
+		{"read tcp 127.0.0.1:40001: reset", "read tcp 127.0.0.1:40001: timeout"}: false,
+		{("port 9 " + long)[:len(long)], ("port 10 " + long)[:len(long)]}:        true,
+		{"reset", ""}: false,
+	} {
+		if sameButForNumbers(pair[0], pair[1]) != want {
+			t.Errorf("%q: want %v", pair, want)
+		}
+	}
 }

@@ -18,7 +18,7 @@ func openForCodes(text string) ([]string, *csv.Reader, error) {
 	return open(text, fmt.Sprintf("%q column", name), name)
 }
 
-// ParseForCodes reads an inventory whose devices send their requests by themselves. The header is the first row with a "name" column.
+// ParseForCodes reads an inventory whose devices send their requests by themselves. The header is a row with a "name" column.
 func ParseForCodes(text string) (Table, error) {
 	cells, r, err := openForCodes(text)
 	if err != nil {

@@ -5,9 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/people/sheet"
 )
 
 type column string
@@ -26,79 +26,53 @@ const (
 	replace  column = "replace"
 )
 
-// A kind says how a column may be headed.
 type kind struct {
 	column column
-	// usual holds the headings that are read, in lower case and without their spaces.
-	usual []string
-	// hints matches the words of any other heading that may mean the same. Only a column whose loss would widen or prolong access has them.
-	hints *regexp.Regexp
+	sheet.Kind
+}
+
+func headed(c column, hints *regexp.Regexp, usual ...string) kind {
+	return kind{c, sheet.Kind{Usual: usual, Hints: hints}}
 }
 
 var kinds = []kind{
-	{request, []string{"request", "joinrequest"}, nil},
-	{code, []string{"code"}, nil},
-	{name, []string{"name", "devicename"}, nil},
-	{networks, []string{"network", "networks", "networkname"}, regexp.MustCompile(`network`)},
-	{tags, []string{"tag", "tags"}, nil},
-	{routes, []string{"route", "routes"}, nil},
-	{
-		expires,
-		[]string{"expires", "expire", "expiry", "expiration", "expireson", "expiresat", "expirydate", "expirationdate", "accessexpires", "accessends", "accessuntil"},
-		regexp.MustCompile(`expir|\bexp\b|until|\bend(s|ing| ?date| of|$)|valid ?(to|till)|\bthr(u|ough)|last ?day|leav|terminat|departure|deadline|finish|duration|\bttl\b|^to date`),
-	},
-	{via, []string{"via"}, nil},
-	{voucher, []string{"voucher"}, nil},
-	{owner, []string{"owner", "deviceowner", "ownedby"}, regexp.MustCompile(`owner`)},
-	{replace, []string{"replace", "replaces"}, regexp.MustCompile(`replac`)},
-}
-
-// remark is a note in brackets that says only how to fill a column in. Any other, such as "(old)", may change what it means.
-var remark = regexp.MustCompile(`(?i)[(\[][^(\[]*(yy|utc|optional|required|if any|yes)[^(\[]*[)\]]`)
-
-// hump is where a word starts in a heading such as ContractEnd.
-var hump = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
-
-func words(heading string) []string {
-	heading = hump.ReplaceAllString(heading, "$1 $2")
-	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
+	headed(request, nil, "request", "joinrequest"),
+	headed(code, nil, "code"),
+	headed(name, nil, "name", "devicename"),
+	headed(networks, regexp.MustCompile(`network`), "network", "networks", "networkname"),
+	headed(tags, nil, "tag", "tags"),
+	headed(routes, nil, "route", "routes"),
+	headed(expires, sheet.EndHints,
+		"expires", "expire", "expiry", "expiration", "expireson", "expiresat", "expirydate", "expirationdate", "accessexpires", "accessends", "accessuntil"),
+	headed(via, nil, "via"),
+	headed(voucher, nil, "voucher"),
+	headed(owner, regexp.MustCompile(`owner`), "owner", "deviceowner", "ownedby"),
+	headed(replace, regexp.MustCompile(`replac`), "replace", "replaces"),
 }
 
 func columnOf(heading string) column {
-	letters := strings.Join(words(remark.ReplaceAllString(heading, "")), "")
+	letters := strings.Join(sheet.Words(sheet.Remark.ReplaceAllString(heading, "")), "")
 	for _, k := range kinds {
-		if slices.Contains(k.usual, letters) {
+		if slices.Contains(k.Usual, letters) {
 			return k.column
 		}
 	}
 	return ""
 }
 
+// isKnown reports whether a heading is read, or looks like one that is.
+func isKnown(heading string) bool {
+	return columnOf(heading) != "" || slices.ContainsFunc(kinds, func(k kind) bool { return k.Resembles(heading) })
+}
+
 // checkIgnored refuses a heading that looks like one which the table lacks.
 func (h header) checkIgnored(headings []string) error {
 	for _, k := range kinds {
 		_, present := h.index[k.column]
-		if i := slices.IndexFunc(headings, k.resembles); i >= 0 && !present {
+		if i := slices.IndexFunc(headings, k.Resembles); i >= 0 && !present {
 			return fmt.Errorf("%w: the column %.60q may mean %q, and would not be read: head it %[3]q, or if it means something else add an empty column with that heading",
 				wire.ErrMalformed, headings[i], k.column)
 		}
 	}
 	return nil
-}
-
-func (k kind) resembles(heading string) bool {
-	all := words(heading)
-	mistyped := func(usual string) bool { return len(usual) > len(name) && oneSlip(usual, strings.Join(all, "")) }
-	return k.hints != nil && k.hints.MatchString(strings.Join(all, " ")) || slices.ContainsFunc(k.usual, mistyped)
-}
-
-// oneSlip reports whether two words differ by no more than one letter, or by the order of two neighbours.
-func oneSlip(a, b string) bool {
-	for a != "" && b != "" && a[0] == b[0] {
-		a, b = a[1:], b[1:]
-	}
-	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
-		a, b = a[:len(a)-1], b[:len(b)-1]
-	}
-	return max(len(a), len(b)) <= 1 || len(a) == 2 && b == a[1:]+a[:1]
 }

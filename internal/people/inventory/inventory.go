@@ -72,7 +72,7 @@ type header struct {
 	coded bool
 }
 
-// Parse reads an inventory. The header is the first row with a "request" or a "via"
+// Parse reads an inventory. The header is a row with a "request" or a "via"
 // column, and settles whether commas, semicolons or tabs part the cells.
 func Parse(text string) (Table, error) {
 	cells, r, err := open(text, fmt.Sprintf("%q column, or for phones %q,", request, via), request, via)
@@ -82,12 +82,12 @@ func Parse(text string) (Table, error) {
 	return readTable(r, cells, false)
 }
 
-// open finds the first row with one of some columns, which an error calls sought.
+// open finds the header, which has one of some columns, which an error calls sought.
 func open(text, sought string, columns ...column) ([]string, *csv.Reader, error) {
 	if len(text) > MaxBytes {
 		return nil, nil, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
 	}
-	cells, r, err := sheet.Open(text, func(c string) bool { return slices.Contains(columns, columnOf(c)) })
+	cells, r, err := sheet.Open(text, func(c string) bool { return slices.Contains(columns, columnOf(c)) }, isKnown)
 	if err == nil && cells == nil {
 		err = fmt.Errorf("%w: no header row with a %s in the first %d rows", wire.ErrMalformed, sought, sheet.MaxPreamble)
 	}

@@ -137,3 +137,10 @@ func TestAHeadingIsReadRefusedOrClearlyAnother(t *testing.T) {
 		t.Errorf("other columns give %+v, %v", table, err)
 	}
 }
+
+func TestATitleIsNotTakenForTheHeader(t *testing.T) {
+	table, err := ParseForCodes("Name:,Spring roll-out\n\nname,network,owner\npc-1,clinic-a,ann\n")
+	if want := []Row{{Line: 4, Name: "pc-1", Networks: []string{"clinic-a"}, Owner: "ann"}}; err != nil || !reflect.DeepEqual(table.Rows, want) {
+		t.Errorf("got %+v, %v", table, err)
+	}
+}

@@ -22,7 +22,9 @@ func TestAFileAsPeopleSaveItReadsLikeACleanOne(t *testing.T) {
 	for _, text := range []string{
 		"owner,enabled\nann,true\nbea,false\n",
 		"Staff on 1 May\r\n\r\nName;Owner ;Status\r\nA;ann;On leave\r\n;;\r\nB; bea ;Left",
-		"Disabled\tOWNER\n\tann\nx\tbea\n",
+		"Staff list,,\nOwner:,Human Resources,\n,,\nOwner,Ward,Status\nann,A,Active\nbea,A,Terminated\n",
+		"Owner;Status (yes/no);Marital status;Note: end date\nann;LOCKED_OUT;single;\nbea;DEPROVISIONED;;2020-01-31\n",
+		"Account disabled\tOWNER\n\tann\nx\tbea\n",
 		"owner;;active;\nann;;Yes;\nowner;;active;\nbea;;No;\n",
 		"#TYPE ADUser\n\"Owner (e-mail)\",\"Address\",\"Enabled\",\"Note\"\n\"ann\",\"1 High St,\nTown\",\"True\"\n\"bea\",\"\",\"False\",\"\"\n",
 	} {
@@ -37,6 +39,8 @@ func TestADoubtfulFileIsRefusedWithItsCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                                       "no current staff",
 		"<html>Sign in</html>":                   `"owner" column`,
+		"owner,status\nann,N\n":                  `"N" under "status"`,
+		"owner,Beschäftigung\nann,Terminated\n":  "may mark a leaver",
 		"owner\nDoe, Ann\n":                      "line 2: 2 cells",
 		"owner\nJos\ufffd\n":                     "not UTF-8",
 		"owner\nann\n\x00\x00\x00":               "not UTF-8",
@@ -82,4 +86,16 @@ func TestAFileThatIsLessWholeThanTheLastIsDoubted(t *testing.T) {
 	older.File.Saved = time.Unix(1e9, 0)
 	w.wantRefusal(older, "older")
 	w.want(mustParse(t, "owner,site\nann,a\ncat,c\n"), "bea: left")
+}
+
+func TestAColumnThatMayMarkLeaversIsNeverPassedOver(t *testing.T) {
+	for _, heading := range []string{
+		"Employee Status", "user.status", "Status [READ ONLY]", "Block credential", "Terminated", "Termination Date", "Leaving date", "End Date",
+		"AccountExpirationDate", "Disabled", "Active (pension scheme)", "Actve",
+	} {
+		if _, _, err := ParseCSV("owner,status,"+heading+"\nann,active,\n", time.Time{}); err == nil || !strings.Contains(err.Error(), heading) {
+			t.Errorf("%q gave %v", heading, err)
+		}
+	}
+	mustParse(t, "owner,Department,Disability,State,Start date,Gender,Manager,Job title,Last logon\nann\n")
 }

@@ -61,7 +61,7 @@ func TestAnEmptyCellDoesNotSayThatSomeoneWorks(t *testing.T) {
 func TestAFileThatNoLongerMarksLeaversIsRefused(t *testing.T) {
 	w := newWorld(t, "ann", "bea")
 	w.want(mustParse(t, "owner,status\nann,active\nbea,active\n"))
-	p := w.wantRefusal(mustParse(t, "owner,worker state\nann,left\nbea,active\n"), "no longer has a column")
+	p := w.wantRefusal(mustParse(t, "owner,code\nann,L\nbea,A\n"), "no longer has a column")
 	w.accept(p)
 	w.want(mustParse(t, "owner\nann\nbea\n"))
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -50,11 +48,12 @@ type Server struct {
 func (s Server) Read(ctx context.Context) (l List, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, readPatience, fmt.Errorf("it took over %v", readPatience))
 	defer cancel()
-	conn, err := s.connect(ctx)
+	conn, replica, err := s.connect(ctx)
 	if err != nil {
 		return l, explain(ctx, err)
 	}
 	defer conn.Close()
+	l.Replicas = []string{replica}
 	l.Search = wire.Digest("search/1", append([]string{s.URL, s.Bind, s.Filter}, slices.Sorted(slices.Values(s.Bases))...)).Short()
 	for _, base := range s.Bases {
 		before := len(l.Accounts)
@@ -67,20 +66,21 @@ func (s Server) Read(ctx context.Context) (l List, _ error) {
 	return l, nil
 }
 
-func (s Server) connect(ctx context.Context) (*ldap.Conn, error) {
+// connect also tells the machine that answers from the others with its name, by its address and its certificate.
+func (s Server) connect(ctx context.Context) (_ *ldap.Conn, replica string, _ error) {
 	u, err := url.Parse(s.URL)
 	if err != nil || u.User != nil || u.Hostname() == "" || strings.Trim(u.Path, "/") != "" {
-		return nil, errBadURL
+		return nil, "", errBadURL
 	}
 	port, known := map[string]string{"ldaps": ldap.DefaultLdapsPort, "ldap": ldap.DefaultLdapPort}[u.Scheme]
 	if !known {
-		return nil, errBadURL
+		return nil, "", errBadURL
 	} else if u.Port() != "" {
 		port = u.Port()
 	}
 	raw, err := (&net.Dialer{Timeout: pagePatience}).DialContext(ctx, "tcp", net.JoinHostPort(u.Hostname(), port))
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	config := &tls.Config{ServerName: u.Hostname(), RootCAs: s.Roots}
@@ -88,7 +88,11 @@ func (s Server) connect(ctx context.Context) (*ldap.Conn, error) {
 	if err == nil && s.Bind != "" {
 		err = conn.Bind(s.Bind, s.Password)
 	}
-	return conn, err
+	if err != nil {
+		return nil, "", err
+	}
+	state, _ := conn.TLSConnectionState()
+	return conn, wire.Digest("replica/1", [][]byte{[]byte(raw.RemoteAddr().String()), state.PeerCertificates[0].Raw}).Short(), nil
 }
 
 var errBadURL = errors.New("a server is written as ldaps://HOST[:PORT], or as ldap://HOST[:PORT] for StartTLS")
@@ -127,18 +131,24 @@ func (s Server) search(conn *ldap.Conn, base string, l *List) error {
 	}
 	for now := time.Now(); len(l.Accounts) <= MaxAccounts; {
 		page, err := conn.Search(request)
-		if err != nil {
+		if ldap.IsErrorWithCode(err, ldap.LDAPResultAdminLimitExceeded) && len(paging.Cookie) == 0 && paging.PagingSize > 1 {
+			paging.PagingSize /= 2 // the server allows only smaller pages
+			continue
+		} else if err != nil {
 			return err
 		}
 		if elsewhere := slices.DeleteFunc(page.Referrals, holdsNoStaff.MatchString); len(elsewhere) > 0 {
 			return fmt.Errorf("part of the directory is at %.100s, and referrals are not followed; give a --base for each part that is on this server, or use a global catalog", elsewhere[0])
 		}
-		for _, e := range page.Entries {
+		for i, e := range page.Entries {
+			if l.Unread == nil {
+				l.Unread = unread(conn, e, i == 0)
+			}
 			a, err := s.account(e, now)
 			if err != nil {
 				return fmt.Errorf("%.100s: %w", e.DN, err)
 			}
-			if len(a.Names) > 0 || a.ID != "" {
+			if a.Entry.Replica = l.Replicas[0]; len(a.Names) > 0 || a.ID != "" {
 				l.Accounts = append(l.Accounts, a)
 			}
 		}
@@ -156,54 +166,8 @@ func (s Server) search(conn *ldap.Conn, base string, l *List) error {
 // holdsNoStaff matches the referrals that Active Directory adds to every search of a whole domain.
 var holdsNoStaff = regexp.MustCompile(`(?i)^ldaps?://[^/]*/(DC=(Domain|Forest)DnsZones|CN=Configuration),`)
 
-var stateAttributes = []string{"entryUUID", "objectGUID", "nsUniqueId", "userAccountControl", "accountExpires", "pwdAccountLockedTime", "pwdEndTime", "nsAccountLock", "shadowExpire"}
-
-func (s Server) account(e *ldap.Entry, now time.Time) (a Account, _ error) {
-	for _, attribute := range s.Attributes {
-		a.Names = append(a.Names, e.GetEqualFoldAttributeValues(attribute)...)
-	}
-	guid := e.GetEqualFoldRawAttributeValue("objectGUID")
-	a.ID = hex.EncodeToString(guid) + e.GetEqualFoldAttributeValue("entryUUID")
-	if a.ID == "" {
-		a.ID = e.GetEqualFoldAttributeValue("nsUniqueId")
-	}
-	if len(guid) > 0 && e.GetEqualFoldAttributeValue("userAccountControl") == "" {
-		return a, errors.New("its userAccountControl cannot be read, so it may be disabled; let --bind read that, or leave it out with --filter")
-	}
-	a.Active = !disabled(e.GetEqualFoldAttributeValue, now)
-	return a, nil
-}
-
-// disabled reports whether an account is shut for good. One that is locked out for wrong passwords still has a person at work.
-func disabled(value func(attribute string) string, now time.Time) bool {
-	const (
-		accountDisable = 2
-		lockedForGood  = "000001010000Z"
-		// Windows counts in steps of 100 ns from 1601.
-		stepsASecond, secondsTo1970 = 10_000_000, 11_644_473_600
-		secondsADay                 = 24 * 60 * 60
-	)
-	number := func(attribute string) int64 {
-		n, _ := strconv.ParseInt(value(attribute), 10, 64) // 0 if it is absent
-		return n
-	}
-	passed := func(end, now int64) bool { return end > 0 && end <= now }
-	end, err := time.Parse("20060102150405Z0700", value("pwdEndTime"))
-	return slices.Contains([]bool{
-		number("userAccountControl")&accountDisable != 0,
-		passed(number("accountExpires"), (now.Unix()+secondsTo1970)*stepsASecond),
-		value("pwdAccountLockedTime") == lockedForGood,
-		err == nil && end.Before(now),
-		strings.EqualFold(value("nsAccountLock"), "true"),
-		passed(number("shadowExpire"), now.Unix()/secondsADay),
-	}, true)
-}
-
-// explain leaves out a connection's own port, which would make each failure a new alert.
+// explain adds advice to an error.
 func explain(ctx context.Context, err error) error {
-	if op, ok := errors.AsType[*net.OpError](err); ok {
-		err = op.Err
-	}
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-ldap/ldap/v3"
 
@@ -112,6 +113,8 @@ func TestDisabledAccountsAreKnown(t *testing.T) {
 		"accountExpires: 0": true, "accountExpires: 9223372036854775807": true, "accountExpires: 132000000000000000": false, "accountExpires: 160000000000000000": true,
 		"pwdAccountLockedTime: 000001010000Z": false, "pwdAccountLockedTime: 20240101000000Z": true,
 		"pwdEndTime: 20200101000000Z": false, "pwdEndTime: 21200101000000Z": true,
+		"pwdAccountLockedTime: 00000101000000Z": false, "pwdEndTime: 202001011800Z": false, "pwdEndTime: 2020010118.5-05": false,
+		"krbPrincipalExpiration: 20200101000000Z": false, "krbPrincipalExpiration: 21200101000000Z": true,
 		"nsAccountLock: TRUE": false, "nsAccountLock: false": true,
 		"shadowExpire: 1": false, "shadowExpire: -1": true, "shadowExpire: 99999": true,
 	}
@@ -163,5 +166,40 @@ func TestARenamedAccountKeepsItsDevicesUntilItLeaves(t *testing.T) {
 func TestAServerIsNamedOnlyByAnEncryptedURL(t *testing.T) {
 	for _, url := range []string{"127.0.0.1", "ldapi:///socket", "http://127.0.0.1", "ldaps://user:secret@127.0.0.1", "ldaps://127.0.0.1/dc=org"} {
 		wantFailure(t, Server{URL: url}, errBadURL.Error())
+	}
+}
+
+func TestAStateThatCannotBeReadIsNotActive(t *testing.T) {
+	const user = "objectGUID: 1\nuserAccountControl: 512\naccountExpires: 0"
+	for hidden, ldif := range map[string]string{"accountExpires": slapd.Person("ann", user), "pwdAccountLockedTime": slapd.Person("ann"), "description": slapd.Person("ann", user)} {
+		t.Run(hidden, func(t *testing.T) {
+			_, s := serve(t, "ldaps", "access to attrs="+hidden+" by * none\naccess to * by * read", ldif)
+			if unread := mustRead(t, s).Unread; strings.Contains(fmt.Sprint(unread), hidden+" cannot be read") != (hidden != "description") || hidden == "description" && unread != nil {
+				t.Errorf("gave %v", unread)
+			}
+		})
+	}
+	for _, attribute := range []string{"userAccountControl", "accountExpires", "pwdEndTime", "nsAccountLock", "shadowExpire"} {
+		_, err := Server{}.account(ldap.NewEntry("uid=ann", map[string][]string{attribute: {"soon"}}), time.Now())
+		if err == nil || !strings.Contains(err.Error(), attribute) {
+			t.Errorf("%s gave %v", attribute, err)
+		}
+	}
+}
+
+func TestAServerThatAllowsOnlySmallPagesIsRead(t *testing.T) {
+	_, s := serve(t, "ldaps", "limits users size.pr=100 size.prtotal=unlimited", manyPeople(250))
+	if l := mustRead(t, s); len(l.Accounts) != 250 {
+		t.Errorf("read %d accounts", len(l.Accounts))
+	}
+}
+
+func TestAnEntrySaysWhereItWasReadAndHowNewItIs(t *testing.T) {
+	_, s := serve(t, "ldaps", "", slapd.Person("ann", "createTimestamp: 20200101000000Z", "modifyTimestamp: 20210101000000Z"))
+	other, second := s, slapd.New(t, "", slapd.Person("ann"))
+	other.URL, other.Roots = second.Start("ldaps"), second.Roots
+	e := mustRead(t, s).Accounts[0].Entry
+	if e.Made.Year() != 2020 || e.Changed.Year() != 2021 || e.Replica != mustRead(t, s).Replicas[0] || e.Replica == mustRead(t, other).Replicas[0] {
+		t.Errorf("read %+v", e)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
-	"qmesh/internal/base/wire"
 )
 
 // Limits bound what one run may remove, in percent.
@@ -32,33 +31,21 @@ type loss struct {
 	// followed counts the devices whose owners the directory knows, by network, and all counts them once.
 	followed map[string]int
 	all      int
-	going    []Device
-	// handedOn holds the devices that stay for good if the plan is settled.
-	handedOn []Device
+	going    []Finding
 }
 
-// count leaves out of the loss a device whose removal an earlier run has passed.
-func (l *loss) count(f Finding, passed bool) {
-	if f.Employment == Unowned || f.Employment == Unknown {
+// count leaves out of the loss a device that an earlier run has counted.
+func (l *loss) count(f Finding, counted bool) {
+	if f.Employment == Unknown {
 		return
 	}
 	l.all++
 	for _, network := range f.Networks {
 		l.followed[network]++
 	}
-	if f.Employment == Left && !passed || isLeftOrRenamed(f) {
-		l.going = append(l.going, f.Device)
-	} else if f.Employment == HandedOn {
-		l.handedOn = append(l.handedOn, f.Device)
+	if !counted && (f.Employment == Left || f.Employment.mayHaveLeft()) {
+		l.going = append(l.going, f)
 	}
-}
-
-func (l *loss) id(unchecked []string) string {
-	people := lists.Map(l.register.departed(), func(p *person) string { return p.ID })
-	keys := func(devices []Device) []byte {
-		return wire.Encode(lists.SortedSet(lists.Map(devices, func(d Device) wire.Key { return d.Key })))
-	}
-	return wire.Digest("leavers/1", [][]byte{[]byte(strings.Join(people, "\n")), keys(l.going), keys(l.handedOn), wire.Encode(unchecked)}).Short()
 }
 
 func over(part, whole int, percent float64) bool { return float64(part)*100 > percent*float64(whole) }
@@ -91,12 +78,34 @@ func (l *loss) doubt(m Memory, list List, departed []*person) string {
 	case was == nil || is == nil:
 	case was.Marks && !is.Marks:
 		return `the file no longer has a column that marks leavers, such as "status" or "active"`
-	case len(departed) > 0 && !is.Saved.IsZero() && is.Saved.Before(was.Saved):
+	case is.Digest != was.Digest && !is.Saved.IsZero() && is.Saved.Before(was.Saved):
 		return "the file is older than the one before, which was saved at " + was.Saved.Local().Format(time.DateTime)
-	case missing:
+	case missing && l.doubtFile(*was, *is) != "":
 		return l.doubtFile(*was, *is)
+	case is.Digest != was.Digest && slices.ContainsFunc(l.going, hasLeft) && slices.Contains(m.Earlier, is.Digest):
+		return "the file may be an old copy, since it is the same as one from before the last"
 	}
 	return ""
+}
+
+func hasLeft(f Finding) bool { return f.Employment == Left }
+
+// maxEarlier is over a year of daily exports.
+const maxEarlier = 500
+
+// filesAfter returns what a memory holds of files once it has had one more list.
+func (m *Memory) filesAfter(is *Shape) (last *Shape, earlier []string) {
+	if is == nil || m.File == nil {
+		return is, m.Earlier
+	}
+	last, earlier = new(*is), m.Earlier
+	if is.Digest != m.File.Digest {
+		earlier = append(lists.Without(earlier, []string{m.File.Digest}), m.File.Digest)
+	}
+	if copied := is.Digest == m.File.Digest && is.Saved.Before(m.File.Saved); copied || is.Saved.IsZero() {
+		last.Saved = m.File.Saved
+	}
+	return last, earlier[max(0, len(earlier)-maxEarlier):]
 }
 
 // doubtFile says why the people whom a file lacks may not have left. CSV marks no end, so only the last file can show that this one stops early.

@@ -17,13 +17,56 @@ type Memory struct {
 	// File and Search are those of the last list.
 	File   *Shape `json:"file,omitempty"`
 	Search string `json:"search,omitempty"`
-	// HandedOn holds the owner of each device that was a leaver's, or a namesake's, when the name passed to another account.
-	HandedOn map[wire.Key]string `json:"handed_on,omitempty"`
+	// Earlier holds the digests of the files before that one, oldest first.
+	Earlier []string `json:"earlier,omitempty"`
+	// At is when the last run was. It is zero in a memory of version 1.
+	At stamp `json:"at,omitempty"`
+	// Devices holds every device that has an owner.
+	Devices map[wire.Key]custody `json:"devices,omitempty"`
 	// Noted holds the owners who are not among the staff, and whom a person has checked.
 	Noted []string `json:"checked,omitempty"`
-	// Going holds the devices whose removal has passed the limits, and was not yet in force at the last run.
+	version1
+}
+
+// version1 is all that a memory of that version knew of devices. The next run takes it into Devices.
+type version1 struct {
+	// HandedOn holds the owner of each device whose standing was that.
+	HandedOn map[wire.Key]string `json:"handed_on,omitempty"`
+	// Going holds the devices whose removal had passed the limits.
 	Going map[wire.Key]Asking `json:"going,omitempty"`
 }
+
+func (m *Memory) isVersion1() bool { return m.At == 0 && len(m.People) > 0 }
+
+// A stamp is a time in Unix milliseconds, or 0 for none.
+type stamp int64
+
+func stampOf(t time.Time) stamp {
+	if t.IsZero() {
+		return 0
+	}
+	return stamp(t.UnixMilli())
+}
+
+func (s stamp) since(earlier stamp) time.Duration { return time.Duration(s-earlier) * time.Millisecond }
+
+// A custody is what is known of one device, for as long as it has one owner.
+type custody struct {
+	Owner string `json:"owner"`
+	// Since is when a run first saw it with that owner.
+	Since stamp `json:"since"`
+	// Accounts holds the id of everyone whom the owner's name may mean.
+	Accounts []string `json:"accounts,omitempty"`
+	// Standing is what was found when one of them went. It lasts until that one returns, or a person has answered.
+	Standing Employment `json:"standing,omitempty"`
+	// Vouched means that a person has said that the owner has left.
+	Vouched bool `json:"vouched,omitempty"`
+	// Going is set once the device's removal has passed the limits.
+	Going *Asking `json:"going,omitempty"`
+}
+
+// Asking says when the agents were asked to remove a device that is to go.
+func (m *Memory) Asking(key wire.Key) *Asking { return m.Devices[key].Going }
 
 type state int
 
@@ -45,9 +88,22 @@ type person struct {
 	Like string `json:"like,omitempty"`
 	// Replaced means that an account came when the person went, and no id tells the two apart.
 	Replaced bool `json:"replaced,omitempty"`
+	// New means that no list has had the account active.
+	New bool `json:"new,omitempty"`
+	// First is when a list first had the person, and Back when one last had them back among the staff.
+	First stamp `json:"first,omitempty"`
+	Back  stamp `json:"back,omitempty"`
+	// Seen is zero for someone whom only files have had.
+	Seen sighting `json:"seen,omitzero"`
+
+	// unclear and changed are of this run's entry, if that is not active.
+	unclear bool
+	changed stamp
 }
 
-func (p person) identified() bool { return !strings.HasPrefix(p.ID, byName) }
+func (p *person) identified() bool { return !strings.HasPrefix(p.ID, byName) }
+
+func (p *person) came() stamp { return max(p.First, p.Back) }
 
 // An Asking says when the agents were first and last asked to remove a device.
 type Asking struct {
@@ -71,16 +127,16 @@ func (a Asking) At(now time.Time) Asking {
 	return Asking{a.First, now}
 }
 
-const memoryVersion = 1
+const memoryVersion = 2
 
-func memoryHeading(body []byte) string {
-	return fmt.Sprintf("qmesh-staff %d %08x", memoryVersion, crc32.ChecksumIEEE(body))
+func memoryHeading(version int, body []byte) string {
+	return fmt.Sprintf("qmesh-staff %d %08x", version, crc32.ChecksumIEEE(body))
 }
 
 // Encode returns a line with a version and a checksum, and then JSON.
 func (m Memory) Encode() ([]byte, error) {
 	body, err := json.Marshal(m)
-	return append([]byte(memoryHeading(body)+"\n"), body...), err
+	return append([]byte(memoryHeading(memoryVersion, body)+"\n"), body...), err
 }
 
 // DecodeMemory is the inverse of Encode. Nil is the memory before the first run.
@@ -94,8 +150,13 @@ func DecodeMemory(data []byte) (m Memory, _ error) {
 	if _, err := fmt.Sscanf(heading, "qmesh-staff %d", &version); err == nil && version > memoryVersion {
 		return m, fmt.Errorf("%w: it is of version %d", wire.ErrNeedsUpgrade, version)
 	}
-	if heading != memoryHeading(body) || json.Unmarshal(body, &m) != nil {
+	if version < 1 || heading != memoryHeading(version, body) || json.Unmarshal(body, &m) != nil {
 		return Memory{}, wire.ErrDamaged
+	}
+	if m.isVersion1() {
+		for i := range m.People { // who are in the order in which they came
+			m.People[i].First, m.People[i].New = stamp(i+1), m.People[i].State == unstarted
+		}
 	}
 	return m, nil
 }

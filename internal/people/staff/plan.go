@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -28,8 +30,15 @@ const (
 	Doubtful Employment = "doubtful"
 	// LeftOrRenamed went from the list as someone else came, with no id to tell the two apart.
 	LeftOrRenamed Employment = "left-or-renamed"
-	// Beyond marks a leaver's device that the delegate may not remove.
-	Beyond Employment = "beyond-delegate"
+	// LeftOrBehind went from a source that may be older than the person's account, or than the device.
+	LeftOrBehind Employment = "left-or-source-behind"
+	// LeftOrComing was not among the staff when a run first saw the device, and so may be about to start.
+	LeftOrComing Employment = "left-or-starting"
+	// Unclear has marks that disagree, or that say neither.
+	Unclear Employment = "marks-unclear"
+	// Beyond marks a leaver's device that the delegate may not remove, and OutOfReach such a device of someone who stays.
+	Beyond     Employment = "beyond-delegate"
+	OutOfReach Employment = "out-of-reach"
 )
 
 var meanings = map[Employment]string{
@@ -41,6 +50,15 @@ var meanings = map[Employment]string{
 	HandedOn:      "a leaver had this name, and another account has it now",
 	Doubtful:      "the owner may have left, or may be listed under another name",
 	LeftOrRenamed: "has left, or has been renamed, which only an account id would show",
+	LeftOrBehind:  "has left, or the source is an old copy or a replica that lags",
+	LeftOrComing:  "has left, or is yet to start: no run has seen the owner at work with this device",
+	Unclear:       "may have left, but the list's marks disagree or do not say",
+	Employed:      "works here, and would keep it after leaving",
+}
+
+// mayHaveLeft reports whether a person's word that the owner has left is all that a removal lacks.
+func (e Employment) mayHaveLeft() bool {
+	return slices.Contains([]Employment{LeftOrRenamed, LeftOrBehind, LeftOrComing, Unclear}, e)
 }
 
 // A Device is a member of the mesh.
@@ -51,7 +69,17 @@ type Device struct {
 	Networks []string `json:"networks"`
 }
 
-// A Finding is a device whose owner is not plainly among the staff.
+// A Mesh is what the log says at one time.
+type Mesh struct {
+	Now     time.Time
+	Devices []Device
+	// Removable says why a device is beyond the delegate, if it is.
+	Removable func(wire.Key) error
+	// Given returns a time by which a device had been given to its owner.
+	Given func(wire.Key) time.Time
+}
+
+// A Finding is a device whose owner is not plainly among the staff, or which the delegate could not remove.
 type Finding struct {
 	Device
 	Employment Employment `json:"standing"`
@@ -60,12 +88,12 @@ type Finding struct {
 
 // NeedsAPerson reports whether the device stays although its owner may have left.
 func (f Finding) NeedsAPerson() bool {
-	return slices.Contains([]Employment{Doubtful, Beyond, HandedOn, LeftOrRenamed}, f.Employment)
+	return f.Employment.mayHaveLeft() || slices.Contains([]Employment{Doubtful, Beyond, HandedOn}, f.Employment)
 }
 
 // A Plan is what one run is to do.
 type Plan struct {
-	// ID is the same for as long as the same people have left, and the same devices are to go or to be checked.
+	// ID is the same for as long as a person who accepts the plan is asked the same, about the same people and devices.
 	ID string `json:"id"`
 	// Staff counts those who work now.
 	Staff  int       `json:"staff"`
@@ -80,15 +108,18 @@ type Plan struct {
 	RestsOnAbsence bool `json:"-"`
 	// Memory is for the next run, if this plan is carried out.
 	Memory Memory `json:"-"`
+
+	register *register
 }
 
-// Compare makes a plan. Removable says why a leaver's device is beyond the delegate, if it is.
-func Compare(m Memory, l List, devices []Device, limits Limits, removable func(wire.Key) error) (Plan, error) {
-	owners := lists.Map(devices, func(d Device) string { return nameKey(d.Owner) })
-	owned := lists.Set(owners)
-	r := newRegister(m, l, func(name string) bool { return owned[name] })
-	p := Plan{Remove: []Finding{}, Keep: []Finding{}, Unchecked: []string{}}
-	p.Memory = Memory{People: r.people, File: l.File, Search: l.Search, HandedOn: map[wire.Key]string{}, Going: map[wire.Key]Asking{}}
+// Compare makes a plan.
+func Compare(m Memory, l List, mesh Mesh, limits Limits) (Plan, error) {
+	owners := lists.Map(mesh.Devices, func(d Device) string { return nameKey(d.Owner) })
+	owned, now := lists.Set(owners), max(stampOf(mesh.Now), m.At+1) // so that a clock which is set back keeps the runs in order
+	r := newRegister(m, l, now, func(name string) bool { return owned[name] })
+	p := Plan{Remove: []Finding{}, Keep: []Finding{}, Unchecked: []string{}, register: r}
+	p.Memory = Memory{People: r.people, Search: l.Search, At: now, Devices: make(map[wire.Key]custody, len(owners))}
+	p.Memory.File, p.Memory.Earlier = m.filesAfter(l.File)
 	for _, person := range r.people {
 		if person.State == active && len(person.Names) > 0 {
 			p.Staff++
@@ -97,53 +128,90 @@ func Compare(m Memory, l List, devices []Device, limits Limits, removable func(w
 	if p.Staff == 0 {
 		return p, ErrEmpty
 	}
-	loss := loss{limits: limits, register: r, followed: map[string]int{}}
-	for i, d := range devices {
-		employment := r.employment(owners[i])
-		if employment == Employed && m.HandedOn[d.Key] == owners[i] {
-			employment = HandedOn
+	j, loss := newJudge(r, &m, l, mesh.Given), loss{limits: limits, register: r, followed: map[string]int{}}
+	for i, d := range mesh.Devices {
+		if owners[i] == "" {
+			p.Keep = append(p.Keep, Finding{d, Unowned, meanings[Unowned]})
+			continue
 		}
-		if employment == HandedOn {
-			p.Memory.HandedOn[d.Key] = owners[i]
-		}
-		_, passed := m.Going[d.Key]
-		if employment == LeftOrRenamed && passed {
-			employment = Left
-		}
-		f := Finding{d, employment, meanings[employment]}
-		if employment == Left || employment == LeftOrRenamed {
-			if err := removable(d.Key); err != nil {
-				f.Employment, f.Why = Beyond, fmt.Sprint(f.Why, ", but ", err)
-			}
-		}
-		switch loss.count(f, passed); f.Employment {
+		c, employment := j.judge(d.Key, owners[i])
+		f := Finding{d, employment, meanings[employment]}.within(mesh.Removable)
+		loss.count(f, c.Going != nil || employment != Left && m.Devices[d.Key].doubted(owners[i]))
+		switch p.Memory.Devices[d.Key] = c; f.Employment {
 		case Left:
-			p.Remove, p.Memory.Going[d.Key] = append(p.Remove, f), m.Going[d.Key]
+			p.remove(f)
 		case Employed:
 		default:
 			p.Keep = append(p.Keep, f)
 		}
 	}
+	p.sort()
+	p.notice(m)
+	p.RestsOnAbsence = slices.ContainsFunc(r.departed(), isAbsent)
+	if p.Objections = loss.objections(m, l); len(p.Objections) == 0 {
+		p.ID = digest("claims", p.Unchecked, lists.Filter(p.Keep, Finding.isClaimed))
+		return p, nil
+	}
+	going := lists.Set(lists.Map(loss.going, func(f Finding) wire.Key { return f.Key }))
+	p.vouch(func(f Finding) bool { return going[f.Key] }) // whoever accepts the plan says that all these people have left
+	p.ID = digest(strings.Join(p.Objections, "\n"), lists.Map(r.departed(), func(p *person) string { return p.ID }), loss.going)
+	return p, nil
+}
+
+// digest identifies a question to a person, with the people and the devices that it is about.
+func digest(question string, people []string, devices []Finding) string {
+	lines := lists.Map(devices, func(f Finding) string { return fmt.Sprintf("%x %s %s", f.Key[:], f.Employment, f.Owner) })
+	return wire.Digest("leavers/2", [][]string{{question}, slices.Sorted(slices.Values(people)), slices.Sorted(slices.Values(lines))}).Short()
+}
+
+// within says so if the device is beyond the delegate.
+func (f Finding) within(removable func(wire.Key) error) Finding {
+	becomes, joint := Beyond, ", but "
+	if f.Employment == Employed {
+		becomes, joint = OutOfReach, ", since "
+	} else if f.Employment != Left && !f.Employment.mayHaveLeft() {
+		return f
+	}
+	if err := removable(f.Key); err != nil {
+		f.Employment, f.Why = becomes, fmt.Sprint(f.Why, joint, err)
+	}
+	return f
+}
+
+func (p *Plan) sort() {
 	byOwner := func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Employment, b.Employment), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
 	}
 	slices.SortFunc(p.Remove, byOwner)
 	slices.SortFunc(p.Keep, byOwner)
-	p.notice(m)
-	p.Objections, p.ID = loss.objections(m, l), loss.id(p.Unchecked)
-	if len(p.Objections) > 0 { // whoever accepts the plan says that all these people have left
-		p.removeReplaced()
-	}
-	p.RestsOnAbsence = slices.ContainsFunc(r.departed(), isAbsent)
-	return p, nil
 }
+
+func (p *Plan) remove(f Finding) {
+	c := p.Memory.Devices[f.Key]
+	c.Standing, c.Vouched, c.Going = Left, c.Vouched || f.Employment != Left, new(*cmp.Or(c.Going, &Asking{}))
+	p.Remove, p.Memory.Devices[f.Key] = append(p.Remove, f), c
+}
+
+// vouch takes a person's word that the owners of some of the devices in doubt have left.
+func (p *Plan) vouch(asked func(Finding) bool) {
+	goes := func(f Finding) bool { return f.Employment.mayHaveLeft() && asked(f) }
+	for _, f := range lists.Filter(p.Keep, goes) {
+		p.remove(f)
+	}
+	p.Keep = slices.DeleteFunc(p.Keep, goes)
+}
+
+func (f Finding) isHandedOn() bool { return f.Employment == HandedOn }
+
+func (f Finding) isClaimed() bool { return f.isHandedOn() || f.Employment.mayHaveLeft() }
 
 // Claims returns what a person who settles the plan vouches for. It is empty if there is nothing to settle.
 func (p *Plan) Claims() (claims []string) {
-	if slices.ContainsFunc(p.Keep, isLeftOrRenamed) {
-		claims = append(claims, "everyone who may have been renamed has left, so that their devices are to go")
+	if doubted := lists.Filter(p.Keep, func(f Finding) bool { return f.Employment.mayHaveLeft() }); len(doubted) > 0 {
+		owners := slices.Compact(lists.Map(doubted, func(f Finding) string { return fmt.Sprintf("%.40q", f.Owner) }))
+		claims = append(claims, fmt.Sprintf("all who may have left (%s) have done so, and their devices are to go", lists.Few(owners, 5)))
 	}
-	if len(p.Memory.HandedOn) > 0 {
+	if slices.ContainsFunc(p.Keep, Finding.isHandedOn) {
 		claims = append(claims, "each device with a leaver's name belongs to whoever has that name now")
 	}
 	if len(p.Unchecked) > 0 {
@@ -152,20 +220,14 @@ func (p *Plan) Claims() (claims []string) {
 	return claims
 }
 
-func isLeftOrRenamed(f Finding) bool { return f.Employment == LeftOrRenamed }
-
-func (p *Plan) removeReplaced() {
-	for _, f := range lists.Filter(p.Keep, isLeftOrRenamed) {
-		p.Remove, p.Memory.Going[f.Key] = append(p.Remove, f), Asking{}
-	}
-	p.Keep = slices.DeleteFunc(p.Keep, isLeftOrRenamed)
-}
-
 // Settle takes a person's word for the plan's Claims.
 func (p *Plan) Settle() {
-	p.removeReplaced()
-	p.Keep = slices.DeleteFunc(p.Keep, func(f Finding) bool { return f.Employment == HandedOn })
-	clear(p.Memory.HandedOn)
+	p.vouch(func(Finding) bool { return true })
+	for _, f := range lists.Filter(p.Keep, Finding.isHandedOn) {
+		c := p.Memory.Devices[f.Key]
+		p.Memory.Devices[f.Key] = custody{Owner: c.Owner, Since: c.Since, Accounts: ids(p.register.bearers(c.Owner))}
+	}
+	p.Keep = slices.DeleteFunc(p.Keep, Finding.isHandedOn)
 	p.Memory.Noted, p.Unchecked = nil, []string{}
 	for mark := range p.unfollowed() {
 		p.Memory.Noted = append(p.Memory.Noted, mark)

@@ -19,11 +19,16 @@ type world struct {
 	devices []Device
 	made    int
 	memory  Memory
+	// now moves on by a minute at each run, and given holds when each device got its owner.
+	now   time.Time
+	given map[wire.Key]time.Time
+	// beyond is why no device can be removed, if none can.
+	beyond error
 }
 
 // newWorld gives each owner a device, in a network of its own.
 func newWorld(t *testing.T, owners ...string) *world {
-	w := &world{t: t}
+	w := &world{t: t, now: time.Unix(1e9, 0), given: map[wire.Key]time.Time{}}
 	for _, owner := range owners {
 		w.give(owner, owner)
 	}
@@ -33,10 +38,13 @@ func newWorld(t *testing.T, owners ...string) *world {
 func (w *world) give(owner, network string) {
 	w.made++
 	w.devices = append(w.devices, Device{Name: fmt.Sprint("pc-", w.made), Key: wire.Key(wire.Digest("test", w.made)), Owner: owner, Networks: []string{network}})
+	w.given[w.devices[len(w.devices)-1].Key] = w.now
 }
 
 func (w *world) plan(l List) (Plan, error) {
-	return Compare(w.memory, l, w.devices, DefaultLimits, func(wire.Key) error { return nil })
+	w.now = w.now.Add(time.Minute)
+	mesh := Mesh{Now: w.now, Devices: w.devices, Removable: func(wire.Key) error { return w.beyond }, Given: func(key wire.Key) time.Time { return w.given[key] }}
+	return Compare(w.memory, l, mesh, DefaultLimits)
 }
 
 // accept carries a plan out, and passes its memory through a file's bytes.
@@ -48,7 +56,9 @@ func (w *world) accept(p Plan) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.devices = lists.Filter(w.devices, func(d Device) bool { _, goes := p.Memory.Going[d.Key]; return !goes })
+	w.devices = lists.Filter(w.devices, func(d Device) bool {
+		return !slices.ContainsFunc(p.Remove, func(f Finding) bool { return f.Key == d.Key })
+	})
 }
 
 func (w *world) run(l List) Plan {
@@ -99,7 +109,7 @@ func TestWhoHasLeft(t *testing.T) {
 	}{
 		"gone":                        {"ann", []string{"ann", ""}, Left},
 		"disabled":                    {"ann", []string{"ann", "-ann"}, Left},
-		"disabled before any run":     {"ann", []string{"-ann"}, Left},
+		"disabled before any run":     {"ann", []string{"-ann"}, LeftOrComing},
 		"never there":                 {"ann", []string{"", ""}, Unknown},
 		"made ahead of a first day":   {"ann", []string{"", "-ann", "-ann"}, Unstarted},
 		"never came":                  {"ann", []string{"", "-ann", ""}, Left},
@@ -115,7 +125,7 @@ func TestWhoHasLeft(t *testing.T) {
 		"zeros lost":                  {"00412", []string{"00412", "412"}, Doubtful},
 		"another domain":              {"ann@a.example", []string{"ann@a.example", `B\ann`}, Doubtful},
 		"spelt as before":             {"Jose", []string{"José", "Jose", "José"}, Doubtful},
-		"misspelt, and then gone":     {"José", []string{"José", "Jose", ""}, Left},
+		"misspelt, and then gone":     {"José", []string{"José", "Jose", ""}, LeftOrRenamed},
 		"renamed":                     {"ann", []string{"ann=1", "anne=1", "anne=1"}, Renamed},
 		"renamed with no id":          {"ann", []string{"ann", "zoe", "zoe"}, LeftOrRenamed},
 		"renamed, and named back":     {"ann", []string{"ann", "zoe", "ann", "-ann"}, Left},
@@ -123,7 +133,11 @@ func TestWhoHasLeft(t *testing.T) {
 		"renamed as the ids go":       {"ann", []string{"ann=1", "zoe"}, LeftOrRenamed},
 		"gone as another id comes":    {"ann", []string{"ann=1", "zoe=2"}, Left},
 		"disabled as another comes":   {"ann", []string{"ann", "-ann|zoe"}, Left},
-		"gone after another came":     {"ann", []string{"ann", "ann|zoe", "zoe"}, Left},
+		"gone after another came":     {"ann", []string{"ann", "ann|zoe", "zoe"}, LeftOrRenamed},
+		"gone after another id came":  {"ann", []string{"ann=1", "ann=1|zoe=2", "zoe=2"}, Left},
+		"misspelt, and then renamed":  {"José", []string{"José", "Jose", "zoe"}, LeftOrRenamed},
+		"rehired, and then renamed":   {"ann", []string{"ann=1", "ann=2", "zoe=2"}, Doubtful},
+		"a starter is missed once":    {"ann", []string{"", "-ann", "-ann|zoe", "zoe", "-ann|zoe"}, Unstarted},
 		"renamed, and then gone":      {"ann", []string{"ann=1", "bea=1", "-bea=1"}, Left},
 		"a leaver's name given again": {"ann", []string{"ann=1", "ann=2"}, HandedOn},
 		"one of two namesakes leaves": {"ann", []string{"ann=1|ann=2", "ann=2"}, HandedOn},
@@ -200,7 +214,11 @@ func TestTooGreatALossIsRefused(t *testing.T) {
 func TestAnAcceptedPlanIsFinishedByTheNextRun(t *testing.T) {
 	w, staff := clinics(t)
 	p, other := w.wantRefusal(listOf(staff[20:]...), "clinic-0"), w.wantRefusal(listOf(staff[21:]...), "clinic-0")
-	if again := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
+	if renamed := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID == renamed.ID {
+		t.Error("the id covers a doubt that was not shown")
+	}
+	w.give(staff[99], "elsewhere")
+	if again := w.wantRefusal(listOf(staff[20:]...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
 		t.Errorf("the ids are %s, %s for the same leavers, and %s for others", p.ID, again.ID, other.ID)
 	}
 	w.memory = p.Memory // and then the run is killed
@@ -211,9 +229,12 @@ func TestAnAcceptedPlanIsFinishedByTheNextRun(t *testing.T) {
 
 func TestADeviceBeyondTheDelegateNeedsAPerson(t *testing.T) {
 	w := newWorld(t, "ann")
-	p, err := Compare(w.memory, listOf("-ann", "bea"), w.devices, DefaultLimits, func(wire.Key) error { return errors.New("it is a gateway") })
-	if err != nil || len(p.Remove) > 0 || len(p.Keep) != 1 || !p.Keep[0].NeedsAPerson() {
-		t.Errorf("gave %+v, %v", p, err)
+	w.beyond = errors.New("it is a gateway")
+	if p := w.want(listOf("ann", "bea"), "ann: out-of-reach"); p.Keep[0].NeedsAPerson() {
+		t.Error("it needs a person while its owner works")
+	}
+	if p := w.want(listOf("-ann", "bea"), "ann: beyond-delegate"); !p.Keep[0].NeedsAPerson() {
+		t.Error("it needs nobody")
 	}
 }
 

@@ -2,6 +2,7 @@ package staff
 
 import (
 	"slices"
+	"time"
 
 	"qmesh/internal/base/lists"
 )
@@ -16,11 +17,13 @@ type register struct {
 	holders map[string][]int
 	// lastKept is the last account to appear of those that the list before had too.
 	lastKept string
+	// lastCame is when one of the staff last came, if that was lately.
+	lastCame, now stamp
 }
 
-// newRegister is told which names own devices. At the first run, those are the disabled accounts that must once have been in use.
-func newRegister(m Memory, l List, owns func(name string) bool) *register {
-	r := &register{people: slices.Clone(m.People), byID: make(map[string]int, len(l.Accounts)), holders: make(map[string][]int, len(l.Accounts))}
+// newRegister is told which names own devices. At the first run, those are the disabled accounts that may once have been in use.
+func newRegister(m Memory, l List, now stamp, owns func(name string) bool) *register {
+	r := &register{now: now, people: slices.Clone(m.People), byID: make(map[string]int, len(l.Accounts)), holders: make(map[string][]int, len(l.Accounts))}
 	for i := range r.people {
 		p := &r.people[i]
 		r.before, r.byID[p.ID], p.State = append(r.before, p.State), i, absent
@@ -31,7 +34,7 @@ func newRegister(m Memory, l List, owns func(name string) bool) *register {
 	for i := range r.people {
 		p := &r.people[i]
 		if len(m.People) == 0 && p.State == unstarted && slices.ContainsFunc(p.Names, owns) {
-			p.State = shut
+			p.State, p.New = shut, false
 		}
 		for _, name := range slices.Concat(p.Names, p.Former) {
 			r.holders[name] = append(r.holders[name], i)
@@ -48,7 +51,7 @@ func (r *register) enter(a Account) {
 	i, known := r.byID[id]
 	if !known {
 		i, r.byID[id] = len(r.people), len(r.people)
-		r.people = append(r.people, person{ID: id})
+		r.people = append(r.people, person{ID: id, New: true, First: r.now})
 	}
 	p := &r.people[i]
 	if p.State == absent {
@@ -56,20 +59,26 @@ func (r *register) enter(a Account) {
 			r.lastKept = id
 		}
 		p.Names, p.Former, p.Like, p.Replaced = nil, slices.Concat(p.Former, p.Names), "", false
+		p.unclear, p.changed = false, 0
 	}
 	for _, name := range lists.Map(a.Names, nameKey) {
 		if name != "" && !slices.Contains(p.Names, name) {
 			p.Names, p.Former = append(p.Names, name), slices.DeleteFunc(p.Former, func(former string) bool { return former == name })
 		}
 	}
-	switch {
+	switch p.New = p.New && !a.Active && !a.Unclear; {
 	case a.Active:
 		p.State = active
-	case i < len(r.before) && r.before[i] != unstarted:
-		p.State = max(p.State, shut)
-	default:
+	case p.New:
 		p.State = max(p.State, unstarted)
+	default:
+		p.State, p.unclear, p.changed = max(p.State, shut), p.unclear || a.Unclear, max(p.changed, stampOf(a.Entry.Changed))
+		return
 	}
+	if known && i < len(r.before) && !r.before[i].keeps() {
+		p.Back = r.now
+	}
+	p.Seen.note(a.Entry, i < len(r.before) && r.before[i] != p.State, r.now)
 }
 
 // was returns a person's state at the last run.
@@ -83,10 +92,17 @@ func (r *register) was(i int) state {
 // keeps reports whether a person in this state keeps their devices. Every guard is about those who stop doing so.
 func (s state) keeps() bool { return s == active || s == unstarted }
 
-// inUse reports whether an account that keeps its devices has a name now.
-func (r *register) inUse(name string) bool {
-	return slices.ContainsFunc(r.holders[name], func(i int) bool { return r.people[i].State.keeps() && slices.Contains(r.people[i].Names, name) })
+// bearers returns the accounts that keep their devices, and have a name now.
+func (r *register) bearers(name string) (people []*person) {
+	for _, i := range r.holders[name] {
+		if p := &r.people[i]; p.State.keeps() && slices.Contains(p.Names, name) {
+			people = append(people, p)
+		}
+	}
+	return people
 }
+
+func (r *register) inUse(name string) bool { return len(r.bearers(name)) > 0 }
 
 // departed returns those who kept their devices at the last run, and under none of their names do now.
 func (r *register) departed() (people []*person) {
@@ -127,59 +143,24 @@ func (r *register) findLookalikes() {
 	}
 }
 
-// findReplaced marks those who have gone from the list just as an account has come that may be their own. Only ids rule
+// renameTakes is how long a list may have someone under both an old name and a new one.
+const renameTakes = 30 * 24 * time.Hour
+
+// findReplaced marks those who have gone from the list soon after an account has come that may be their own. Only ids rule
 // that out: both must have one, and some of the last list's must be left, as none is in a directory that was built afresh.
 func (r *register) findReplaced() {
-	var came, cameWithNoID bool
-	for i, p := range r.people {
-		if p.State.keeps() && !r.was(i).keeps() && len(p.Names) > 0 {
-			came, cameWithNoID = true, cameWithNoID || !p.identified() || r.lastKept == ""
+	var cameWithNoID stamp
+	for i := range r.people {
+		p := &r.people[i]
+		inFirstList := p.came() == r.people[0].First
+		if !p.State.keeps() || len(p.Names) == 0 || inFirstList || r.now.since(p.came()) > renameTakes {
+			continue
+		}
+		if r.lastCame = max(r.lastCame, p.came()); !p.identified() || r.lastKept == "" {
+			cameWithNoID = max(cameWithNoID, p.came())
 		}
 	}
 	for _, p := range lists.Filter(r.departed(), isAbsent) {
-		p.Replaced = p.Like == "" && (cameWithNoID || came && !p.identified())
+		p.Replaced = cameWithNoID >= p.came() || r.lastCame >= p.came() && !p.identified()
 	}
-}
-
-// employment says what the directory makes of an owner.
-func (r *register) employment(name string) Employment {
-	if name == "" {
-		return Unowned
-	}
-	count := map[Employment]int{}
-	var hadIt, hasIt bool // among accounts with an ID, since no other can be told from its namesake
-	for _, i := range r.holders[name] {
-		switch p := r.people[i]; {
-		case p.State == active && slices.Contains(p.Names, name):
-			count[Employed]++
-			hasIt = hasIt || p.identified()
-		case p.State == active:
-			count[Renamed]++
-		case p.State == unstarted:
-			count[Unstarted]++
-		case p.State == absent && slices.ContainsFunc(append(lists.Without(p.Names, []string{name}), p.Like), r.inUse): // as in a directory that was built afresh
-			count[Doubtful]++
-		case p.Replaced:
-			count[LeftOrRenamed]++
-			hadIt = hadIt || r.was(i) == active && p.identified()
-		default:
-			count[Left]++
-			hadIt = hadIt || r.was(i) == active && p.identified()
-		}
-	}
-	if count[LeftOrRenamed] > 0 { // an earlier leaver with the name adds no doubt
-		delete(count, Left)
-	}
-	switch {
-	case hadIt && hasIt:
-		return HandedOn
-	case count[Employed] > 0:
-		return Employed
-	case len(count) > 1:
-		return Doubtful
-	}
-	for only := range count {
-		return only
-	}
-	return Unknown
 }

@@ -2,6 +2,7 @@
 //
 // A directory names those who are there, so a leaver and a row that an export has lost look alike. The package
 // therefore compares each list with its Memory of the earlier ones, and objects to one that has lost too much.
+// It removes a device only on evidence that its owner has left. Once a device is in doubt, it waits for a person.
 package staff
 
 import (
@@ -28,6 +29,16 @@ type Account struct {
 	// Names holds all that a device's owner may be written as.
 	Names  []string
 	Active bool
+	// Unclear means that it is not Active only because its marks disagree, or say neither.
+	Unclear bool
+	// Entry is zero in a file.
+	Entry Entry
+}
+
+// An Entry says where a server's account was read, and how new it is there. A time is zero if the server gives none.
+type Entry struct {
+	Replica             string
+	Made, Changed, Ends time.Time
 }
 
 // A List is what a directory says at one time.
@@ -37,6 +48,15 @@ type List struct {
 	Search string
 	// File is nil for a server, whose protocol says when a list is complete.
 	File *Shape
+	// Replicas stands for the machines that answered in the server's name.
+	Replicas []string
+	// Unread says why some leavers may pass for staff.
+	Unread error
+}
+
+// Join adds a second reading of the same server.
+func (l *List) Join(again List) {
+	l.Accounts, l.Replicas = append(l.Accounts, again.Accounts...), append(l.Replicas, again.Replicas...)
 }
 
 // A Shape is what shows whether a file is as whole as the one before it.
@@ -51,6 +71,8 @@ type Shape struct {
 	Marks bool `json:"marks"`
 	// Saved is zero if it is not known.
 	Saved time.Time `json:"saved"`
+	// Digest is the same for a copy.
+	Digest string `json:"digest,omitempty"`
 }
 
 // byName starts the identity of an account with no ID.

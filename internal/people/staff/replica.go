@@ -1,0 +1,86 @@
+package staff
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// replicationTakes is how long one replica may lack what another has. Active Directory's default between two sites is 3 hours.
+const replicationTakes = 7 * 24 * time.Hour
+
+// A sighting is what servers have shown of an account that keeps its devices.
+type sighting struct {
+	// Made, Changed and Ends are the server's times.
+	Made    stamp `json:"made,omitempty"`
+	Changed stamp `json:"changed,omitempty"`
+	Ends    stamp `json:"ends,omitempty"`
+	// Since is when the account was made, enabled or extended, and On holds the replicas that have shown that.
+	// Both are dropped once every replica has had the time to.
+	Since stamp    `json:"since,omitempty"`
+	On    []string `json:"on,omitempty"`
+}
+
+// note takes an entry that keeps its devices. Altered means that the account had another state at the last run.
+func (s *sighting) note(e Entry, altered bool, now stamp) {
+	if e.Replica == "" {
+		return
+	}
+	changed, ends := stampOf(e.Changed), stampOf(e.Ends)
+	switch extended := s.Ends != 0 && (ends == 0 || ends > s.Ends); {
+	case s.Since == now:
+	case altered || extended:
+		s.Since, s.On = now, nil
+	case s.Changed == 0:
+		s.Since = min(now, cmp.Or(changed, now))
+	case changed < s.Changed && ends < s.Ends: // a replica that lacks the extension
+		return
+	}
+	s.Made, s.Changed, s.Ends = cmp.Or(s.Made, stampOf(e.Made)), max(s.Changed, changed, 1), ends
+	if s.Since == 0 || now.since(s.Since) > replicationTakes {
+		s.Since, s.On = 0, nil
+	} else if !slices.Contains(s.On, e.Replica) {
+		s.On = append(slices.Clip(s.On), e.Replica)
+	}
+}
+
+// endedBy reports whether the account was going to expire by some time.
+func (s *sighting) endedBy(now stamp) bool { return s.Ends != 0 && s.Ends <= now }
+
+// byArrival orders accounts by when a list first had them, and then by when they were made.
+func byArrival(a, b *person) int {
+	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Seen.Made, b.Seen.Made))
+}
+
+// A reading is a server's list, as a witness.
+type reading struct {
+	replicas []string
+	// newest is the last to arrive of the accounts that it has.
+	newest *person
+	now    stamp
+}
+
+func (r *register) reading(l List) reading {
+	read := reading{replicas: l.Replicas, newest: &person{}, now: r.now}
+	for i := range r.people {
+		if p := &r.people[i]; p.State != absent && byArrival(p, read.newest) > 0 {
+			read.newest = p
+		}
+	}
+	return read
+}
+
+// mayLag reports whether the servers that lack an account, or have it disabled, may only be behind one that had it in use.
+func (r reading) mayLag(p *person) bool {
+	s := p.Seen
+	heard := slices.ContainsFunc(r.replicas, func(replica string) bool { return slices.Contains(s.On, replica) })
+	switch {
+	case len(r.replicas) == 0, p.State != absent && s.endedBy(r.now):
+		return false
+	case !heard && s.Since != 0 && r.now.since(s.Since) <= replicationTakes:
+		return true
+	case p.State == absent: // The same machine may have been restored, or be one of several behind a balancer.
+		return byArrival(r.newest, p) < 0
+	}
+	return p.changed != 0 && p.changed < s.Changed
+}
