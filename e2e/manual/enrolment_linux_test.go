@@ -32,7 +32,7 @@ func TestARollOutWithCodes(t *testing.T) {
 	d.standInForApt()
 	d.gettingStarted("Make the admins' keys", "Start the log")
 	d.follow(blocks[0])
-	const deploying = `INVITATION=$(cat invitation.txt) CODE=$(grep "^$(hostname)," rollout.csv | cut -d, -f4)` + "\n"
+	const deploying = `INVITATION=$(cat invitation.txt) CODE=$(grep "^$(hostname)," rollout.csv | cut -d, -f5)` + "\n"
 
 	if out, err := d.try(packaged, deploying+"CODE=${CODE%-*}\n"+blocks[1]); err == nil || !strings.Contains(out+err.Error(), "a code has 24") {
 		t.Errorf("the package took half a code: %s", out)
