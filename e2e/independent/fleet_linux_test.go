@@ -670,7 +670,8 @@ func TestAStoppedSyncAndARename(t *testing.T) {
 	w.inspect(syncer)()
 	w.settle(hub, syncer)
 	since = w.now()
-	_ = w.sync(syncer, "zoe", "cat") // which still asks about the rename
+	// Only a mark shows that Bea has left, since Zoe may be her. The run still asks about the rename.
+	_, _ = w.try(helpdesk, syncer, "directory", "sync", "--csv", syncer.Write("staff.csv", "owner,active\nzoe,yes\nbea,no\ncat,yes\n"))
 	w.noteRemoved(syncer, since, leaver.Name)
 	w.awaitGone(leaver.Name)
 	w.settle(hub, office)
