@@ -81,14 +81,19 @@ phone-91,gateway,annex,Jonas Berg
 	}
 	tab.Shoot("staff-unfinished")
 	rig.PasteOnPage(tab, text("admin2"))
-	tab.See("Done", "has cut off phone-17")
-	tab.Shoot("staff-done")
+	tab.See("Not finished", "has cut off phone-17", "has not confirmed") // the phone's gateway is out of reach
 	ward.Await("the removal", func(s api.Status) bool { return slices.Contains(s.Barred, "phone-17") })
-	rig.PasteOnPage(tab, first)
-	tab.See("had that message already")
+	tab.Type("Name", "joan")
+	tab.Click("Find")
+	tab.Click("phone-18")
+	tab.Click("Report it to the admins")
+	tab.See("Phone an admin now", "no other site has confirmed")
 
 	desk.Run("cp", desk.Write("message.txt", m.Gateway.Qmesh("order", "tablet-4")), "/run/nurse")
 	rig.WantText(t, desk.Run(asNurse(rig.ManualBlocks(t, "docs/guides/for-staff.md", "In a terminal")[0])...), "has a lease", "cut off tablet-4")
+	m.Gateway.Shell("ip link set eth0 up")
+	tab.See("Done", "the site has confirmed", "You have reported phone-18")
+	tab.Shoot("staff-done")
 	desk.Run(asNurse(menu + " --no-browser --idle 10ms")...) // which ends by itself
 
 	desk.Daemon.Stop(os.Interrupt)

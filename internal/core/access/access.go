@@ -66,7 +66,7 @@ type Certainty string
 const (
 	// Allowed holds, at some time in the period, wherever the log and the orders had arrived.
 	Allowed Certainty = "allowed"
-	// Uncertain depends on just when a change took effect, which the evidence does not show.
+	// Uncertain depends on just when a change took effect, or on a gateway's address in its subnet, which the evidence does not show.
 	Uncertain Certainty = "uncertain"
 	// IfCutOff had ended less than a lease before, so that a target which had not heard of that would still have let it through.
 	IfCutOff Certainty = "if-cut-off"
@@ -107,6 +107,10 @@ func (a *Answer) doubt(cause, format string, args ...any) {
 
 func (a *Answer) doubtLAN() {
 	a.doubt("lan", "The target is in a routed subnet. Its gateway, and other machines on that LAN, reach it without crossing the mesh.")
+}
+
+func (a *Answer) doubtLANAddress() {
+	a.doubt("lan-address", "If the target also has an address in a routed subnet, the machines there and whoever may reach that subnet can try that address. Ask about it too.")
 }
 
 func newAnswer(q Question, period span) Answer {

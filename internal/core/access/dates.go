@@ -17,6 +17,9 @@ import (
 //   - It had taken effect when a later change was proposed that names it as accepted, and when the device noted that it accepted it.
 //   - An order took effect after the signature that completed it or, if that is not at hand, after it was proposed.
 //
+//   - It had taken effect when the log accepted it. The voucher's own bar shows nothing, since the voucher may have been cut off.
+//   - A suspension is in no entry. The voucher may have been the first to hear of it, and the last to hear of its end.
+//
 // Where two clocks contradict each other, neither is believed. See journal/who-had-access.md.
 
 // dates holds when each entry and order took effect.
@@ -32,6 +35,8 @@ type dates struct {
 type ban struct {
 	start span
 	end   moment
+	// why says that in words.
+	why string
 }
 
 func readDates(e Evidence) (*dates, error) {
@@ -43,14 +48,15 @@ func readDates(e Evidence) (*dates, error) {
 	if err := d.dateEntries(e.History.Entries, notes, momentOf(e.Now, never)); err != nil {
 		return nil, err
 	}
-	if err := d.dateOrders(e.History, notes, momentOf(e.Now, never)); err != nil {
+	if err := d.dateOrders(e.History, notes); err != nil {
 		return nil, err
 	}
 	suspensions, err := account.Suspensions(notes)
 	for _, spells := range suspensions {
 		for _, s := range spells {
-			from := moment(s.From)
-			d.bans[s.Key] = append(d.bans[s.Key], ban{span{from, from}, momentOf(s.Until.Time(), never)})
+			seen := span{moment(s.From), momentOf(s.Until.Time(), never)}
+			why := "was suspended at this voucher from " + s.From.Time().Format(time.RFC3339) + ", but other devices may have heard of that later, or of its end sooner"
+			d.bans[s.Key] = append(d.bans[s.Key], ban{seen, seen.until, why})
 		}
 	}
 	return d, err
@@ -122,7 +128,7 @@ func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now m
 	return nil
 }
 
-func (d *dates) dateOrders(h *chain.History, notes store.Reader, now moment) error {
+func (d *dates) dateOrders(h *chain.History, notes store.Reader) error {
 	decisionOn := account.Decisions(notes)
 	dated := map[wire.Key]bool{}
 	date := func(key wire.Key, start span, held []chain.RemovalCertificate) error {
@@ -138,8 +144,9 @@ func (d *dates) dateOrders(h *chain.History, notes store.Reader, now moment) err
 				}
 			}
 		}
-		start.until = min(start.until, momentOf(account.Instant(decision.Time), never))
-		dated[key], d.bans[key] = true, []ban{{span{min(start.from, start.until), max(start.from, start.until)}, never}}
+		barredHere := momentOf(account.Instant(decision.Time), never)
+		start = span{min(start.from, start.until, barredHere), max(start.from, start.until)}
+		dated[key], d.bans[key] = true, []ban{{start, never, "was shut out " + start.String()}}
 		return err
 	}
 	for p, e := range h.Entries {
@@ -152,7 +159,7 @@ func (d *dates) dateOrders(h *chain.History, notes store.Reader, now moment) err
 		}
 	}
 	for _, key := range h.Ledger.Unlogged() {
-		if err := date(key, span{longAgo, now}, slices.Clip(h.Ledger.Certificates(key))); err != nil {
+		if err := date(key, span{longAgo, never}, slices.Clip(h.Ledger.Certificates(key))); err != nil {
 			return err
 		}
 	}

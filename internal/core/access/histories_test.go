@@ -81,6 +81,19 @@ func (w *world) compare(a access.Answer, q access.Question, at time.Time, exact 
 			fail(c, "a gate that was cut off passed it")
 		}
 	}
+	for _, c := range w.byLAN(e, at, q) {
+		if says := accessAt(a, c, at); says != access.Allowed && says != access.Uncertain {
+			fail(c, "the gates passed it to an address that may be the gateway's")
+		}
+	}
+	unheard := e // at the other devices, if this voucher alone had its orders and suspensions
+	unheard.barred, unheard.suspended = nil, nil
+	for _, c := range passing(unheard) {
+		if says := accessAt(a, c, at); says != access.Allowed && says != access.Uncertain {
+			fail(c, "gates that had only the log passed it")
+		}
+	}
+	unsettled := slices.Concat(passing(unheard), w.byLAN(unheard, at, q))
 	for _, d := range a.Devices {
 		if d.Access != access.Allowed && d.Why == "" || len(d.Rules) == 0 {
 			w.t.Fatalf("no reason is given for %+v", d)
@@ -88,11 +101,21 @@ func (w *world) compare(a access.Answer, q access.Question, at time.Time, exact 
 		for _, c := range callers(*d) {
 			says := accessAt(a, c, at)
 			unseenSuspension := d.Suspendable && len(e.suspended) > 0 && slices.ContainsFunc(a.Doubts, func(d access.Doubt) bool { return d.Cause == "no-notes" })
-			if seen[says]++; !slices.Contains(fresh, c) && (says == access.Allowed && !unseenSuspension || says == access.Uncertain && exact) {
+			if seen[says]++; !slices.Contains(fresh, c) && (says == access.Allowed && !unseenSuspension || says == access.Uncertain && exact && !slices.Contains(unsettled, c)) {
 				fail(c, "the gates refused it")
 			}
 		}
 	}
+}
+
+// byLAN returns the callers whose SYN gets to some machine in the subnets of a target that is a gateway.
+func (w *world) byLAN(e era, at time.Time, q access.Question) (all []caller) {
+	if target := meaning(e.roster, q.Target); target.Member != nil && !target.Routed() {
+		for _, host := range ends(e.roster.Principal(target.Member))[1:] {
+			all = append(all, w.passing(e, at, host, q.Service.Port)...)
+		}
+	}
+	return all
 }
 
 // calm reports whether no signature was on its way at a time, so that a voucher's notes leave no doubt.
@@ -156,14 +179,17 @@ func (w *world) compareNow(q access.Question, at time.Time) {
 		return
 	}
 	w.need(err)
-	var listed []caller
+	var listed, allowed []caller
 	for _, d := range a.Devices {
-		listed = append(listed, callers(*d)...)
+		if listed = append(listed, callers(*d)...); d.Access == access.Allowed {
+			allowed = append(allowed, callers(*d)...)
+		}
 	}
 	passed := w.passing(e, at, meaning(e.roster, q.Target), q.Service.Port)
-	for _, c := range slices.Concat(listed, passed) {
-		if slices.Contains(listed, c) != slices.Contains(passed, c) {
-			w.t.Fatalf("%s:%d now: the gates pass %v, and the answer is %+v", q.Target, q.Service.Port, passed, a)
+	mayHave := append(w.byLAN(e, at, q), passed...)
+	for _, c := range slices.Concat(listed, mayHave) {
+		if slices.Contains(allowed, c) != slices.Contains(passed, c) || slices.Contains(listed, c) != slices.Contains(mayHave, c) {
+			w.t.Fatalf("%s:%d now: the gates pass %v, and the answer is %+v", q.Target, q.Service.Port, mayHave, a)
 		}
 	}
 }

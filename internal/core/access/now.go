@@ -21,13 +21,19 @@ func Now(p Present, q Question) (Answer, error) {
 	if err != nil || target.Member == nil && !known(v.Roster, q.Target) {
 		return a, cmp.Or(err, errNoTarget(q.Target))
 	}
-	a.Devices = sorted(judgeAll(v.Roster, newScene(v.Roster, target), func(s *scene, source policy.End) *Device {
+	in := newScene(v.Roster, target)
+	a.Devices = sorted(judgeAll(v.Roster, in, func(s *scene, source policy.End) *Device {
 		rules := s.quote(v.Roster, source, policy.Grants(v, now, source, target, q.Service))
+		access, why := Allowed, ""
+		if rules == nil {
+			access = Uncertain
+			rules, why = s.byLAN(v, now, source, q.Service)
+		}
 		if rules == nil {
 			return nil
 		}
 		d := describe(source)
-		d.Access, d.Rules = Allowed, rules
+		d.Access, d.Why, d.Rules = access, why, rules
 		return &d
 	}))
 	switch {
@@ -35,6 +41,8 @@ func Now(p Present, q Question) (Answer, error) {
 		a.doubt("absent", "The target has been removed.")
 	case target.Routed():
 		a.doubtLAN()
+	case in.besideARouter(v.Roster):
+		a.doubtLANAddress()
 	}
 	if !v.Leased(now) {
 		a.doubt("no-lease", "This device has no lease, so it may lack recent changes and removals.")

@@ -87,6 +87,8 @@ func (s *sweep) addDoubts(a *Answer, e Evidence, last int) {
 	}
 	if s.sawRouted {
 		a.doubtLAN()
+	} else if s.sawRouter {
+		a.doubtLANAddress()
 	}
 	if head := len(s.entries) - 1; last == head { // a voucher that is cut off sees a quiet log too
 		a.doubt("history-ends", "This history ends with entry %d, which took effect %s. It lacks any later change or order that had not reached its voucher.", head, s.entries[head])

@@ -7,15 +7,19 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 // A scene is all that one roster says of the target's side of a flow.
 type scene struct {
 	// target has no Member if the roster lacks it.
 	target policy.End
+	// lans holds the routed ends in which the target may have another address.
+	lans []policy.End
 	// carriers are the members whose standing decides the target's.
 	carriers []*roster.Member
 	networks []roster.Network
@@ -33,8 +37,13 @@ func newScene(r *roster.Roster, target policy.End) *scene {
 	if target.Member == nil {
 		return s
 	}
-	s.carriers = carriers(r, target)
-	for _, name := range target.Member.Networks {
+	s.carriers, s.lans = carriers(r, target), policy.LANs(r, target)
+	networks := target.Member.Networks
+	if s.lans != nil {
+		s.carriers = append(s.carriers, carriers(r, s.lans[0])...)
+		networks = append(lists.Without(s.lans[0].Member.Networks, networks), networks...)
+	}
+	for _, name := range networks {
 		network, _ := r.Network(name)
 		s.networks = append(s.networks, network)
 		for i := range network.Rules {
@@ -82,7 +91,7 @@ func (s *scene) suspendable(e policy.End) bool {
 // needsLayouts reports whether a subnet with only plain addresses may be an end. Any change can then make those ambiguous.
 func (s *scene) needsLayouts(r *roster.Roster) bool {
 	plain := func(e policy.End) bool { return e.Routed() && !e.Aliased(r) }
-	if s.target.Member == nil || plain(s.target) {
+	if s.target.Member == nil || plain(s.target) || slices.ContainsFunc(s.lans, plain) {
 		return s.target.Member != nil
 	}
 	return s.subnets != nil && slices.ContainsFunc(r.Routers(), func(m *roster.Member) bool { return slices.ContainsFunc(s.sources(m), plain) })
@@ -124,6 +133,24 @@ func judgeAll[T any](r *roster.Roster, s *scene, judge func(*scene, policy.End) 
 		}
 		return results
 	})
+}
+
+// byLAN returns the rules that let a source reach an address which may be the target's, and says so.
+func (s *scene) byLAN(v *view.View, now clock.Time, source policy.End, service policy.Service) (rules []*Rule, why string) {
+	for _, lan := range s.lans {
+		for _, rule := range s.quote(v.Roster, source, policy.Grants(v, now, source, lan, service)) {
+			if !slices.Contains(rules, rule) {
+				rules, why = append(rules, rule), "only at the gateway's own address in its subnet, if a rule covers that"
+			}
+		}
+	}
+	return rules, why
+}
+
+// besideARouter reports whether a gateway of one of the target's networks routes a subnet, which the target may be plugged into.
+func (s *scene) besideARouter(r *roster.Roster) bool {
+	m := s.target.Member
+	return m != nil && !m.Phone() && !s.target.Routed() && slices.ContainsFunc(r.Routers(), m.Shares)
 }
 
 // quote returns the rules of some grants. A rule that names only a few of a source's machines is left to their own line.

@@ -37,8 +37,10 @@ func (s span) within(o span) span  { return span{max(s.from, o.from), min(s.unti
 func (s span) String() string {
 	from, until := s.from.time().Format(time.RFC3339), (s.until + 999).time().Format(time.RFC3339)
 	switch {
-	case s.until == never:
+	case s.until == never && s.from == longAgo:
 		return "at an unknown time"
+	case s.until == never:
+		return "at an unknown time after " + from
 	case s.from == longAgo:
 		return "at an unrecorded time before " + until
 	}

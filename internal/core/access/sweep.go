@@ -1,7 +1,7 @@
 package access
 
 import (
-	"fmt"
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -26,7 +26,7 @@ type sweep struct {
 	scene  *scene
 	totals map[source]*total
 
-	sawTarget, sawRouted bool
+	sawTarget, sawRouted, sawRouter bool
 }
 
 // A source has no hosts if it is the member itself.
@@ -52,6 +52,7 @@ func (s *sweep) enter(position int, r *roster.Roster, changes []roster.Change) e
 		s.sawTarget, s.sawRouted = true, s.sawRouted || target.Routed()
 	}
 	old, was, is := s.roster, s.scene, newScene(r, target)
+	s.sawRouter = s.sawRouter || is.besideARouter(r)
 	if s.roster = r; old != nil && is.same(was) && !is.needsLayouts(r) && !is.needsLayouts(old) {
 		is.rules, s.scene = was.rules, is
 		for key := range affected(old, r, changes) {
@@ -132,7 +133,7 @@ type verdict struct {
 type piece struct {
 	span
 	rules []*Rule
-	// access goes only by the bans, and why explains any doubt.
+	// access goes by the bans and by the address that the rules lead to, and why explains any doubt.
 	access Certainty
 	why    string
 }
@@ -150,12 +151,17 @@ func (s *sweep) judge(in *scene, e policy.End) *verdict {
 		}
 		for i, since := range begun {
 			barred, why := s.barred(parties, p.from, since)
-			grants := policy.Grants(&view.View{Roster: s.roster, Origin: int64(p.from), Barred: barred}, clock.Time{}, e, in.target, s.service)
-			if p.rules = in.quote(s.roster, e, grants); p.rules != nil {
-				p.access = certainties[i]
+			v := &view.View{Roster: s.roster, Origin: int64(p.from), Barred: barred}
+			p.access, p.rules = certainties[i], in.quote(s.roster, e, policy.Grants(v, clock.Time{}, e, in.target, s.service))
+			sure := p.access == Allowed
+			if p.rules == nil && !sure {
+				rules, where := in.byLAN(v, clock.Time{}, e, s.service)
+				p.rules, p.why = rules, cmp.Or(p.why, where)
+			}
+			if p.rules != nil {
 				pieces = append(pieces, p)
 			}
-			if p.why = why; p.rules != nil || barred == nil {
+			if p.why = why; p.rules != nil || barred == nil && (!sure || in.lans == nil) {
 				break
 			}
 		}
@@ -197,7 +203,7 @@ func (s *sweep) barred(parties []*roster.Member, at moment, since func(ban) mome
 			if keys == nil {
 				keys = map[wire.Key]struct{}{}
 			}
-			keys[m.Key], why = struct{}{}, fmt.Sprintf("%s was shut out %s", m.Name, b.start)
+			keys[m.Key], why = struct{}{}, m.Name+" "+b.why
 		}
 	}
 	return keys, why

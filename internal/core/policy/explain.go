@@ -193,7 +193,13 @@ func (e *Explanation) rule(v *view.View, now clock.Time, from, to End, proto str
 		what, wanted = s.String(), func(rule *roster.Rule) bool { return serves(rule, s) }
 	}
 	r := v.Roster
-	grant, ok := findGrant(r, from, to, func(rule *roster.Rule) bool { return wanted(rule) && v.InForce(rule, now) })
+	inForce := func(rule *roster.Rule) bool { return wanted(rule) && v.InForce(rule, now) }
+	grant, ok := findGrant(r, from, to, inForce)
+	for _, lan := range slices.Backward(LANs(r, to)) {
+		if side, leads := findGrant(r, from, lan, inForce); leads && !ok {
+			return e.add(topic, false, "no rule allows %s from %s to the mesh address of %s, but it may get in at that gateway's own address in %s: %s", what, from, to, lan.Hosts, side.describe(r))
+		}
+	}
 	idle, sometimes := findGrant(r, from, to, wanted)
 	switch date, dated := v.Date(now); {
 	case !ok && sometimes && dated:

@@ -56,6 +56,8 @@ type Report struct {
 	// device that lacks it has no lease beyond Since + L.
 	Contained bool
 	Since     time.Duration
+	// Spread is no earlier than Since, and is by when every voucher that has answered held the order.
+	Spread time.Duration
 	// PassedOver names the vouchers that a reseat replaced, and whose silence keeps Contained false.
 	PassedOver []string
 }
@@ -94,6 +96,7 @@ func (c *Service) Inquire(now time.Duration, barred wire.Key) Report {
 	}
 	lists.Sort(r.Former, func(a, b Signed) int { return a.Key.Compare(b.Key) })
 	r.Since, r.Contained = c.contained(q)
+	r.Spread = slices.Max(slices.AppendSeq([]time.Duration{r.Since}, maps.Values(q.held)))
 	r.PassedOver, r.Counting = c.awaited(q), len(r.Missing) > 0 && now-q.began < countingTakes
 	return r
 }

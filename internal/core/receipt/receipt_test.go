@@ -126,6 +126,17 @@ func TestNoReceiptIsSignedBeforeItsOrderIsOnDisk(t *testing.T) {
 	}
 }
 
+func TestAnOrderHasSpreadOnlyOnceTheLastVoucherToAnswerHeldIt(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(5, 3), asker, "clinic-1-gateway", "clinic-2-gateway", "clinic-3-gateway", "clinic-4-gateway", "clinic-5-gateway")
+	const late = time.Minute
+	m.now = late
+	m.services[m.Key("clinic-5-gateway")].Update(m.facts(), []wire.Key{m.Key(thief)})
+	m.services[m.Key("clinic-5-gateway")].Synced(late)
+	if r := m.inquire(5 * time.Second); !r.Contained || r.Since >= late || r.Spread < late {
+		t.Errorf("it was contained at %v, and had spread by %v", r.Since, r.Spread)
+	}
+}
+
 func TestAReceiptCoversItsKeyItsTimesAndItsLog(t *testing.T) {
 	m := newMesh(t, chaintest.Clinics(1, 3))
 	for _, times := range []Times{{}, {Barred: 3, Last: 2, Started: 1}} {

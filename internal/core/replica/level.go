@@ -18,6 +18,8 @@ type levelling struct {
 	levelAt time.Duration
 	// aware means that it then held every withdrawal that this device did.
 	aware bool
+	// shown is its last answer's summary, if that was at this device's length.
+	shown summary
 	// missed counts the questions in a row after which it has not been level. linked is as of the last.
 	missed int
 	linked bool
@@ -42,6 +44,18 @@ func (r *Replica) Aware(now clock.Time, keys []wire.Key, since time.Duration) []
 	r.begin(now)
 	defer r.finish()
 	return r.levelIf(keys, func(g levelling) bool { return g.aware && g.levelAt >= since && r.unsyncedWords == 0 })
+}
+
+// Barring asks some members what they hold, and returns those that have shown that they bar all of some keys. Poll it. A bar is for good, so any answer counts.
+func (r *Replica) Barring(now clock.Time, keys, barred []wire.Key) []wire.Key {
+	r.begin(now)
+	defer r.finish()
+	return r.levelIf(keys, func(g levelling) bool {
+		return lists.Every(barred, func(key wire.Key) bool {
+			_, logged := r.ledger.Roster().Removed(key)
+			return logged && g.shown.Length == r.length() || r.holdings().bars(g.shown.Items, key)
+		})
+	})
 }
 
 // Lagging returns those of some members that Level has just waited for in vain, and that have not linked since.
@@ -116,14 +130,18 @@ func (r *Replica) noteLevel(from wire.Key, m answer) {
 	if !asked || theirs.Length != r.length() {
 		return
 	}
+	g.shown = theirs
 	covered := len(theirs.Items) < directItems && !exceeds(lists.Without(theirs.Items, r.outdated(m.Objects)), r.holdings().items)
 	same := among(theirs.Items, r.holdings().wholeItem()) && !among(theirs.Items, unbriefedItem)
+	if same {
+		g.shown.Items = r.holdings().items
+	}
 	if covered || same {
 		g.level, g.levelAt, g.missed = true, r.now.Boot, 0
 		g.aware = same || !exceeds(r.holdings().liveWithdrawals(), theirs.Items)
-		r.levelled[from] = g
 		r.v.soon()
 	}
+	r.levelled[from] = g
 }
 
 // outdated names those approvals in an answer that this device has no use for, since their change is decided.

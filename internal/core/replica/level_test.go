@@ -127,6 +127,29 @@ func TestAMemberIsAwareOnlyOnceItHoldsTheWithdrawals(t *testing.T) {
 	m.await("it is aware", 10*time.Second, aware)
 }
 
+func TestAMemberIsBarringOnlyOnceItHoldsTheOrder(t *testing.T) {
+	m := newMesh(t, 3, 1)
+	here, there := m.start(gateway(1)), m.start(gateway(2)) // with no link
+	thief := []wire.Key{m.org.Key(gateway(3))}
+	order := m.org.Removal(thief, m.org.Admins...)
+	m.tamper = func(_, _ *device, body []byte) []byte {
+		if kindOf(body) != replica.KindAnswer && kindOf(body) != replica.KindPull {
+			return nil
+		}
+		return body
+	}
+	here.take(order)
+	barring := func() bool {
+		defer here.drain()
+		return len(here.Barring(here.time(), []wire.Key{there.key}, thief)) == 1
+	}
+	if m.run(3*time.Second, barring) {
+		t.Fatal("it answers, lacks the order, and counts as barring")
+	}
+	there.take(order)
+	m.await("it is barring", 3*time.Second, barring)
+}
+
 // A light device stops following approvals, so it may never hear the last one.
 func TestAMemberIsLevelThoughItHoldsOnlySomeApprovalsOfADecidedChange(t *testing.T) {
 	m := newMeshIn(t, roster.LatestFormat, 2, 1)

@@ -189,6 +189,9 @@ func (b *Book) Waiting() (open []Report) {
 	return open
 }
 
+// Holds reports whether a report has reached this device, open or not.
+func (b *Book) Holds(id wire.Hash) bool { return b.byID[id] != nil }
+
 // AwaitsAnswer reports whether one of this device's own reports is open.
 func (b *Book) AwaitsAnswer() bool {
 	return slices.ContainsFunc(b.open, func(e *Entry) bool { return e.Report.Claim.Reporter == b.facts.Self })

@@ -12,6 +12,7 @@ import (
 
 // Incidents is the part of a Service that comes before a removal and after it.
 type Incidents interface {
+	Confirmer
 	// Report asks the admins to remove a device, and returns once that is on disk here.
 	Report(ctx context.Context, q ReportQuery) (Report, error)
 	// Reports lists the open reports, oldest first.
@@ -52,6 +53,7 @@ func incidentHandlers(s Service) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"report":   answer(s.Report),
 		"reports":  ask(s.Reports),
+		"confirm":  answer(s.Confirm),
 		"spared":   answer(s.Spared),
 		"evidence": answer(s.Evidence),
 		"dismiss": answer(func(ctx context.Context, encoded []byte) (none struct{}, _ error) {

@@ -25,6 +25,7 @@ var errNoReception = errors.New("qmesh is not running on this machine, so nothin
 // A Reception is all that a daemon does for its ordinary users, who are the other users of its machine. None of it gives or
 // takes away access on an ordinary user's word: a report only asks, and an order carries the admins' signatures.
 type Reception interface {
+	Confirmer
 	Notice(ctx context.Context, q WhyQuery) (NoticeFor, error)
 	Connection(ctx context.Context) (Connection, error)
 	// Reportable lists the devices of this one's own site, and any others that a text names in full, or whose owner it does.
@@ -32,6 +33,8 @@ type Reception interface {
 	Report(ctx context.Context, q ReportQuery) (Filed, error)
 	// ImportOrders takes orders and withdrawals in their short form.
 	ImportOrders(ctx context.Context, lines []string) (Outcome, error)
+	// ReadOrders takes nothing, and says where the removals in such lines stand on this device.
+	ReadOrders(ctx context.Context, lines []string) (Orders, error)
 }
 
 // A Notice tells an ordinary user why the device refuses connections. It is empty while the device is a member with a lease.
@@ -80,8 +83,17 @@ type Reportable struct {
 	Named bool `json:"named"`
 }
 
-// With these words, in a note or in its refusal, ImportOrders says that a device still lacks signatures, or that a line was unreadable.
-const NotRemoved, LeftOut = "is NOT removed", "left out a line"
+// Orders says where the removals in a text stand on one device.
+type Orders struct {
+	// Barred holds the keys in it that are cut off there, and Names their names.
+	Barred []wire.Key `json:"barred"`
+	Names  []string   `json:"names"`
+	// Short counts the keys that lack signatures, and Unread the lines that could not be read.
+	Short  int `json:"short"`
+	Unread int `json:"unread"`
+	// Notes explains those, for an admin.
+	Notes []string `json:"notes"`
+}
 
 // Filed is an ordinary user's report, and whether the device had a link to send it on.
 type Filed struct {
@@ -142,6 +154,8 @@ func ServeUsers(l net.Listener, r Reception) *http.Server {
 		"connection": ask(r.Connection),
 		"reportable": answer(r.Reportable),
 		"report":     answer(r.Report),
+		"standing":   answer(r.ReadOrders),
+		"confirm":    answer(r.Confirm),
 		"orders":     answer(r.ImportOrders),
 	})}
 	server.SetKeepAlivesEnabled(false)
@@ -184,6 +198,10 @@ func (u user) Reportable(ctx context.Context, text string) ([]Reportable, error)
 
 func (u user) Report(ctx context.Context, q ReportQuery) (Filed, error) {
 	return call[Filed](ctx, u.client, "report", q)
+}
+
+func (u user) ReadOrders(ctx context.Context, lines []string) (Orders, error) {
+	return call[Orders](ctx, u.client, "standing", lines)
 }
 
 func (u user) ImportOrders(ctx context.Context, lines []string) (Outcome, error) {

@@ -3,6 +3,8 @@ package daemon
 import (
 	"crypto/rand"
 
+	"golang.org/x/time/rate"
+
 	"qmesh/internal/base/reply"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/canvass"
@@ -21,16 +23,15 @@ type query struct {
 	ReplyTo *reply.Key `cbor:"3,keyasint,omitempty"`
 }
 
-// serveGossip shares one channel between canvasses, check-ins and the fleet's pulses.
+// serveGossip shares one channel between canvasses, check-ins, checks on reports and the fleet's pulses.
 func (d *Daemon) serveGossip(mux *transport.Mux) {
-	d.canvass = canvass.New(canvass.Config{
-		View: d.View, Answer: d.answerQuery,
-		Send: func(to wire.Key, body []byte) { mux.Send(to, packet.Gossip, body) },
-	})
+	send := func(to wire.Key, body []byte) { mux.Send(to, packet.Gossip, body) }
+	d.canvass = canvass.New(canvass.Config{View: d.View, Answer: d.answerQuery, Send: send})
+	d.reportChecks = &reportChecks{send: send, holds: d.holdsReport, answering: rate.NewLimiter(reportAnswers, reportAnswers)}
 	d.lookout = d.newLookout()
 	d.closers = append(d.closers, d.lookout)
 	mux.Handle(packet.Gossip, func(from wire.Key, body []byte) {
-		if !d.canvass.Receive(from, body) && !d.lookout.receiveCheckIn(from, body) {
+		if !d.canvass.Receive(from, body) && !d.lookout.receiveCheckIn(from, body) && !d.reportChecks.receive(from, body) {
 			d.fleet.enqueue(from, body)
 		}
 	})

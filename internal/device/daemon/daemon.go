@@ -51,14 +51,15 @@ type Daemon struct {
 
 	// These are nil off the network. They are set under mu before any goroutine
 	// that reads them without it begins.
-	mux        *transport.Mux
-	mesh       *links.Mesh
-	tunnel     *tunnel.Tunnel
-	fleet      *fleetWatch
-	canvass    *canvass.Node
-	enrolment  *enrol.Node
-	lookout    *lookout
-	statements *statementFiles
+	mux          *transport.Mux
+	mesh         *links.Mesh
+	tunnel       *tunnel.Tunnel
+	fleet        *fleetWatch
+	canvass      *canvass.Node
+	enrolment    *enrol.Node
+	lookout      *lookout
+	statements   *statementFiles
+	reportChecks *reportChecks
 
 	closers []io.Closer // in the order of opening
 	once    sync.Once

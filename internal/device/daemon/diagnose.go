@@ -79,14 +79,18 @@ func (d *Daemon) Lagging(_ context.Context, keys []wire.Key) ([]wire.Key, error)
 // A rollCall returns those of keys that have answered since some time, and asks the others.
 type rollCall func(r *replica.Replica, now clock.Time, keys []wire.Key, since time.Duration) []wire.Key
 
-func (d *Daemon) callRoll(ctx context.Context, keys []wire.Key, call rollCall) (answered []wire.Key, err error) {
+func (d *Daemon) callRoll(ctx context.Context, keys []wire.Key, call rollCall) ([]wire.Key, error) {
+	return d.callRollOf(ctx, witnesses{keys, len(keys)}, call)
+}
+
+func (d *Daemon) callRollOf(ctx context.Context, w witnesses, call rollCall) (answered []wire.Key, err error) {
 	if d.mesh == nil {
 		return nil, api.ErrNotRunning
 	}
 	since := d.cfg.Clock.Now().Boot
 	err = d.poll(ctx, answerPatience, func(r *replica.Replica, now clock.Time) bool {
-		answered = call(r, now, keys, since)
-		return len(answered) >= len(keys)
+		answered = call(r, now, w.keys, since)
+		return len(answered) >= w.needs
 	})
 	return answered, err
 }

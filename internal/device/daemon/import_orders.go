@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
@@ -28,9 +29,7 @@ func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api
 	if err != nil {
 		return all, err
 	}
-	for _, cause := range text.LeftOut[:min(len(text.LeftOut), mostNamed)] {
-		all.Notes = append(all.Notes, api.LeftOut+": "+cause.Error())
-	}
+	all.Notes = unreadLines(text.LeftOut)
 	leftOut := slices.Clone(all.Notes)
 	var refusals []error
 	for _, b := range text.Bundles {
@@ -58,13 +57,34 @@ func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api
 	return all, nil
 }
 
+// readOrders is api.Reception.ReadOrders.
+func readOrders(ctx context.Context, svc api.Service, lines []string) (api.Orders, error) {
+	l, err := LoadLedger(ctx, svc)
+	if err != nil {
+		return api.Orders{}, err
+	}
+	text, err := signer.ReadText(l, lines)
+	barred := lists.Filter(text.Keys, l.Barred)
+	return api.Orders{
+		Barred: barred, Names: names(l.Roster(), barred), Short: len(text.Keys) - len(barred), Unread: len(text.LeftOut),
+		Notes: append(unreadLines(text.LeftOut), stillShort(l, text.Keys)...),
+	}, err
+}
+
+func unreadLines(causes []error) (notes []string) {
+	for _, cause := range causes[:min(len(causes), mostNamed)] {
+		notes = append(notes, "left out a line: "+cause.Error())
+	}
+	return notes
+}
+
 // stillShort says which of some keys are not cut off.
 func stillShort(l *chain.Ledger, keys []wire.Key) (notes []string) {
 	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
 	for _, key := range keys[:min(len(keys), mostNamed)] {
 		removal, _ := l.Removal(key)
-		notes = append(notes, fmt.Sprintf("%s %s: it has %d of %d signatures by the admins that this device knows",
-			l.Roster().Label(key), api.NotRemoved, len(removal.Signers), removal.Needs))
+		notes = append(notes, fmt.Sprintf("%s is NOT removed: it has %d of %d signatures by the admins that this device knows",
+			l.Roster().Label(key), len(removal.Signers), removal.Needs))
 	}
 	if len(keys) > 0 {
 		notes = append(notes, "tell the sender: if the order is complete there, an admin of longer standing adds to it with 'qmesh order DEVICE --key KEY'")

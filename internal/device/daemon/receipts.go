@@ -40,16 +40,17 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 	if err != nil {
 		return api.Receipts{}, err
 	}
-	found, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
-		report, err := r.Receipts(now, key)
+	var report replica.Receipts
+	found, err := ask(d, func(r *replica.Replica, now clock.Time) (_ api.Receipts, err error) {
+		report, err = r.Receipts(now, key)
 		return api.Receipts{
 			Device: d.View().Roster.Label(key), Key: key, Head: r.Ledger().Head().Hash,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
 			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(receipt.Pack(report.Receipts)),
 		}, err
 	})
-	if err == nil && len(found.Unheard) > 0 {
-		d.explainSilence(&found)
+	if err == nil && len(found.Unheard) > 0 && !found.LeasesEnd.IsZero() {
+		d.explainSilence(&found, report.Spread)
 	}
 	return found, err
 }

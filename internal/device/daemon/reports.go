@@ -122,6 +122,16 @@ func (d *Daemon) Reports(context.Context) ([]api.Report, error) {
 	})
 }
 
+// holdsReport tells only a member.
+func (d *Daemon) holdsReport(asker wire.Key, id wire.Hash) (held bool) {
+	if _, member := d.View().Member(asker); member {
+		d.step(func(r *replica.Replica, now clock.Time) {
+			_ = r.Reports(now, func(b *reports.Book) error { held = b.Holds(id); return nil }) // with no book it holds none
+		})
+	}
+	return held
+}
+
 // Spared implements api.Service.
 func (d *Daemon) Spared(_ context.Context, admin wire.Key) ([]wire.Key, error) {
 	return ask(d, func(r *replica.Replica, now clock.Time) (devices []wire.Key, err error) {

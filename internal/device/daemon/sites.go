@@ -9,7 +9,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/account"
 	"qmesh/internal/core/fleet"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
@@ -108,14 +107,11 @@ func siteWarnings(sites map[string]fleet.Site, v *view.View) (warnings []string)
 }
 
 // explainSilence tells the sites that have missed a removal from those that fell silent only once it had had time to reach them.
-func (d *Daemon) explainSilence(r *api.Receipts) {
-	decision, err := account.ReadDecision(d.db, r.Key)
-	if err != nil || decision.Time == 0 {
-		return
-	}
+// That counts from when the order had spread among the vouchers, since any that heard a site's last pulse may have been cut off from this one.
+func (d *Daemon) explainSilence(r *api.Receipts, spread time.Duration) {
 	v := d.View()
 	sites, _ := d.sites(v)
-	age := d.cfg.Clock.Now().Wall.Sub(time.UnixMilli(decision.Time))
+	age := d.cfg.Clock.Now().Boot - spread
 	r.SilentSince = lists.Filter(r.Unheard, func(network string) bool { return sites[network].FellSilentWithin(age - overlay.Promise) })
 	missing, excused := lists.Set(r.Missing), lists.Set(r.SilentSince)
 	for m := range v.Roster.Scan() {

@@ -33,8 +33,8 @@ const userReports = 3
 // A reception serves the other users of this machine.
 type reception struct {
 	daemon *Daemon
-	// searches has its own limit, so that looking for a device never uses up the reporting of it.
-	limiter, searches *rate.Limiter
+	// searches and checks have their own limits, so that looking for a device, or asking who has heard, never uses up the reporting of it.
+	limiter, searches, checks *rate.Limiter
 	// turn is held by an import, which reads a copy of the membership.
 	turn sync.Mutex
 
@@ -51,7 +51,7 @@ func (d *Daemon) receiveUsers() {
 		}
 		return
 	}
-	d.closers = append(d.closers, api.ServeUsers(l, &reception{daemon: d, limiter: userLimiter(), searches: userLimiter()}))
+	d.closers = append(d.closers, api.ServeUsers(l, &reception{daemon: d, limiter: userLimiter(), searches: userLimiter(), checks: userLimiter()}))
 }
 
 func userLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(userEvery), userBurst) }
@@ -153,12 +153,35 @@ func (r *reception) Connection(ctx context.Context) (api.Connection, error) {
 	return c, err
 }
 
-func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outcome, error) {
+func (r *reception) Confirm(ctx context.Context, n api.News) (bool, error) {
+	if !r.checks.Allow() {
+		return false, errCrowded
+	}
+	return r.daemon.Confirm(ctx, n)
+}
+
+func admitOrders(lines []string, limiter *rate.Limiter) error {
 	switch {
 	case len(lines) > api.MaxUserOrders:
-		return api.Outcome{}, fmt.Errorf("%w: more than %d orders; import fewer at a time, or use %s", wire.ErrOversized, api.MaxUserOrders, api.Elevation)
-	case !r.limiter.Allow():
-		return api.Outcome{}, errCrowded
+		return fmt.Errorf("%w: more than %d orders; import fewer at a time, or use %s", wire.ErrOversized, api.MaxUserOrders, api.Elevation)
+	case !limiter.Allow():
+		return errCrowded
+	}
+	return nil
+}
+
+func (r *reception) ReadOrders(ctx context.Context, lines []string) (api.Orders, error) {
+	if err := admitOrders(lines, r.searches); err != nil {
+		return api.Orders{}, err
+	}
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	return readOrders(ctx, r.daemon, lines)
+}
+
+func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outcome, error) {
+	if err := admitOrders(lines, r.limiter); err != nil {
+		return api.Outcome{}, err
 	}
 	r.turn.Lock()
 	defer r.turn.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,18 +25,32 @@ type pendingError struct{ error }
 
 func (e pendingError) Unwrap() error { return e.error }
 
+// An untoldError says that this device cannot tell whether what a command asked for has happened.
+type untoldError struct{ error }
+
+func (e untoldError) Unwrap() error { return e.error }
+
+// gapPatience is how long a device that has caught up by a checkpoint gets to fetch the entries before that.
+const gapPatience = 5 * time.Second
+
 // A followUp is what --wait and --json add to every signing command.
 type followUp struct {
 	cmd      *cobra.Command
 	patience time.Duration
 	json     bool
 	report   outcome.Report
+	// confirmed is outcome.Facts.Confirmed.
+	confirmed map[wire.Hash]outcome.Stage
 }
 
 func (a *app) withFollowUp(cmd *cobra.Command) *followUp {
-	f := &followUp{cmd: a.withJSON(cmd)}
+	f := &followUp{cmd: a.withJSON(cmd), confirmed: map[wire.Hash]outcome.Stage{}}
 	cmd.Flags().DurationVar(&f.patience, "wait", 0, "wait up to `TIME` for it to take effect, and exit with 3 if it still waits")
 	return f
+}
+
+func (f *followUp) open() bool {
+	return f.report.State == outcome.Pending || f.report.State == outcome.Untold
 }
 
 func (f *followUp) waits() bool { return f.cmd.Flags().Changed("wait") }
@@ -50,7 +65,7 @@ func (f *followUp) reporting(a *app, run runFunc) runFunc {
 		a.Stdout, a.json = a.Stderr, false
 		err := run(cmd, args)
 		a.Stdout, a.json = stdout, true
-		if err != nil && !errors.As(err, new(pendingError)) && f.report.State != outcome.Pending {
+		if err != nil && !errors.As(err, new(pendingError)) && !f.open() {
 			f.report.State, f.report.Error, f.report.Reason = outcome.Failed, failureLine(err), wire.Reason(err)
 		}
 		f.report.Changes = orEmpty(f.report.Changes)
@@ -77,7 +92,7 @@ func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error 
 		}
 		return ended
 	}
-	if err == nil && f.report.State == outcome.Pending && f.patience > 0 && s.connected() {
+	if err == nil && f.open() && f.patience > 0 && s.connected() {
 		err = f.await(ctx, s)
 	}
 	switch {
@@ -88,12 +103,29 @@ func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error 
 	case f.report.State == outcome.Failed:
 		return withNext(errors.New(f.report.Error), "see 'qmesh log' and 'qmesh pending'")
 	case f.report.State == outcome.Pending:
-		return pendingError{withNext(errors.New("it still waits"), "%s", f.goingOn(s))}
+		return pendingError{f.stillOpen(s)}
+	case f.report.State == outcome.Untold:
+		return untoldError{f.stillOpen(s)}
 	}
 	for _, c := range f.report.Changes {
 		s.notef("%s: %s", c.ID, c.Stage)
 	}
 	return nil
+}
+
+// stillOpen says why there is no outcome yet, and what to do about that.
+func (f *followUp) stillOpen(s *sitting) error {
+	for i, c := range f.report.Changes {
+		switch c.Stage {
+		case outcome.Unconfirmed:
+			return withNext(fmt.Errorf("%s is %s on this device, but too few others have confirmed that", c.ID, c.Here),
+				"run this again at a connected device, or carry the signatures there with 'qmesh export FILE'")
+		case outcome.Unknown:
+			return withNext(fmt.Errorf("%s no longer waits, and this device lacks the entries that would show whether it is in the log", c.ID),
+				"see 'qmesh log --from %d' at a voucher", s.subjects[i].From)
+		}
+	}
+	return withNext(errors.New("it still waits"), "%s", f.goingOn(s))
 }
 
 // goingOn says how to wait longer. An admin's first command would fail, with nothing to do, once its change is accepted.
@@ -112,16 +144,33 @@ func (f *followUp) goingOn(s *sitting) string {
 func (f *followUp) await(ctx context.Context, s *sitting) (err error) {
 	limited, stop := context.WithTimeout(ctx, f.patience)
 	defer stop()
-	for news := audit.News(limited, s.svc); f.report.State == outcome.Pending && news() == nil; {
+	waited := time.Now()
+	for news := audit.News(limited, s.svc); f.open() && time.Since(waited) < gapPatience && news() == nil; {
 		if err = f.look(ctx, s); err != nil && !audit.DaemonAway(err) {
 			return err
+		}
+		if f.report.State == outcome.Pending {
+			waited = time.Now()
 		}
 	}
 	return ctx.Err()
 }
 
+// look judges the subjects, and asks other devices to confirm what only this one knows.
 func (f *followUp) look(ctx context.Context, s *sitting) error {
-	var facts outcome.Facts
+	if err := f.judge(ctx, s); err != nil {
+		return err
+	}
+	confirmed := outcome.Confirm(ctx, s.svc, f.report)
+	if len(confirmed) == 0 {
+		return nil
+	}
+	maps.Copy(f.confirmed, confirmed)
+	return f.judge(ctx, s)
+}
+
+func (f *followUp) judge(ctx context.Context, s *sitting) error {
+	facts := outcome.Facts{Confirmed: f.confirmed}
 	if s.delegated() {
 		requests, err := s.svc.Requests(ctx)
 		if facts.Requests = requests.Open; err != nil {
@@ -131,7 +180,10 @@ func (f *followUp) look(ctx context.Context, s *sitting) error {
 	err := s.refresh(ctx)
 	if facts.Ledger, facts.Queue = s.ledger, s.view.Survey().Waiting; err == nil && len(s.subjects) > 0 {
 		first := slices.MinFunc(s.subjects, func(a, b outcome.Subject) int { return cmp.Compare(a.From, b.From) })
-		facts.Entries, err = s.svc.Log(ctx, api.LogQuery{From: first.From})
+		facts.Entries, err = s.svc.Log(ctx, api.LogQuery{From: first.From, Actions: true})
+	}
+	if err == nil && len(s.ledger.Roster().Authority().Vouchers) == 1 {
+		facts.Alone, _ = s.lacksNews(ctx) // the rest of its answer is for a command that has yet to sign
 	}
 	if err == nil {
 		f.report = facts.Judge(s.subjects)

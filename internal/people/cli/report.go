@@ -37,34 +37,37 @@ of a person who has just one.`, reports.Quota),
 			if err != nil {
 				return err
 			}
-			return a.showFiled(api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
+			return a.showFiled(ctx, svc, api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
 		}, func(ctx context.Context, r api.Reception, args []string) error {
 			filed, err := r.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err
 			}
-			return a.showFiled(filed, true)
+			return a.showFiled(ctx, r, filed, true)
 		}),
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", fmt.Sprintf("what happened, as `TEXT` of up to %d bytes", reports.MaxReason))
 	return a.withJSON(cmd)
 }
 
-func (a *app) showFiled(f api.Filed, running bool) error {
+func (a *app) showFiled(ctx context.Context, others api.Confirmer, f api.Filed, running bool) error {
 	a.notef("Reported %s (key %s). It keeps its access until the admins act.", f.Report.Device, f.Report.Key.Short())
-	a.notef("%s", reportAdvice(running, f.Linked))
+	a.notef("%s", reportAdvice(ctx, others, f, running))
 	return report(a, f.Report, func() { a.printf("%s", f.Report.ID) })
 }
 
 // reportAdvice never says that an admin has heard, since no device can know that.
-func reportAdvice(running, linked bool) string {
+func reportAdvice(ctx context.Context, others api.Confirmer, f api.Filed, running bool) string {
 	switch {
 	case !running:
 		return "WARNING: no daemon is running here, so the report goes nowhere until one does. Phone an admin."
-	case !linked:
+	case !f.Linked:
 		return "WARNING: this device is in touch with no other, so the report goes nowhere until it is. Phone an admin."
 	}
-	return "It is on its way to the admins. Phone one as well if you hear nothing soon, or if this site's internet is down."
+	if sent, _ := others.Confirm(ctx, api.News{At: api.Elsewhere, Report: f.Report.Hash}); !sent { // a failure is silence
+		return "WARNING: no device at another site has confirmed the report yet. This one goes on sending it. Phone an admin."
+	}
+	return "It is on its way to the admins. Phone one as well if you hear nothing soon."
 }
 
 func (a *app) printReports(open []api.Report) {

@@ -24,6 +24,7 @@ const (
 	exitFailure     = 1
 	exitUsage       = 2
 	exitPending     = 3
+	exitUntold      = 4
 	exitInterrupted = 130
 )
 
@@ -70,6 +71,9 @@ func Run(ctx context.Context, env Env, args ...string) int {
 	case errors.As(err, new(pendingError)):
 		a.notef("qmesh: %s", failureLine(err))
 		return exitPending
+	case errors.As(err, new(untoldError)):
+		a.notef("qmesh: %s", failureLine(err))
+		return exitUntold
 	default:
 		a.notef("qmesh: %s", failureLine(err))
 		return exitFailure

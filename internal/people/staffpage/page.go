@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"slices"
 	"strings"
 
 	"qmesh/internal/base/lists"
@@ -39,6 +38,7 @@ func Handler(r api.Reception, token string, used func()) http.Handler {
 	data.Handle("POST /data/find", answer(p.find))
 	data.Handle("POST /data/report", answer(p.report))
 	data.Handle("POST /data/removal", answer(p.removal))
+	data.Handle("POST /data/again", answer(p.confirm))
 
 	web, err := fs.Sub(embedded, "web")
 	if err != nil {
@@ -88,9 +88,13 @@ type verdict struct {
 	Tone    string   `json:"tone"`
 	Heading string   `json:"heading"`
 	Lines   []string `json:"lines"`
+	// Again is set while other devices have yet to confirm something. The page sends it back for a newer verdict.
+	Again *claim `json:"again,omitempty"`
 }
 
-func say(tone, heading string, lines ...string) verdict { return verdict{tone, heading, lines} }
+func say(tone, heading string, lines ...string) verdict {
+	return verdict{Tone: tone, Heading: heading, Lines: lines}
+}
 
 // sentence makes one of the daemon's clauses stand alone.
 func sentence(clause string) string {
@@ -148,18 +152,12 @@ func (p page) find(ctx context.Context, text string) (f found, _ error) {
 	return f, nil
 }
 
-// report never says that an admin has heard, since no device can know that.
 func (p page) report(ctx context.Context, q api.ReportQuery) (verdict, error) {
 	filed, err := p.reception.Report(ctx, q)
 	if err != nil {
 		return verdict{}, err
 	}
-	const until = "The device keeps its access until the admins act."
-	if c, err := p.reception.Connection(ctx); err != nil || c.Touch != api.TouchAll {
-		return say("warn", "Phone an admin now", "Your report on "+filed.Report.Device+" is saved, but this computer cannot send it to the other sites yet.", until), nil
-	}
-	return say("good", "You have reported "+filed.Report.Device, "The report is on its way to the admins. "+until,
-		"Phone an admin as well if you hear nothing soon, if the internet is down, or if the device turns up."), nil
+	return p.confirm(ctx, claim{api.News{At: api.Elsewhere, Report: filed.Report.Hash}, filed.Report.Device})
 }
 
 func (p page) removal(ctx context.Context, text string) (verdict, error) {
@@ -167,35 +165,54 @@ func (p page) removal(ctx context.Context, text string) (verdict, error) {
 	if len(lines) == 0 {
 		return verdict{}, errors.New("it has no line that starts with qmesh-order; copy the whole message")
 	}
-	o, err := p.reception.ImportOrders(ctx, lines)
-	switch {
-	case errors.Is(err, wire.ErrReplayed):
-		_, notes, _ := strings.Cut(err.Error(), "; ")
-		o.Notes = lists.Filter([]string{notes}, func(note string) bool { return note != "" })
-	case err != nil:
+	if _, err := p.reception.ImportOrders(ctx, lines); err != nil && !errors.Is(err, wire.ErrReplayed) {
 		return verdict{}, err
 	}
-	return judge(o), nil
+	o, err := p.reception.ReadOrders(ctx, lines)
+	switch {
+	case err != nil:
+		return say("warn", "Not finished", "This computer has taken the message, but cannot say what it did. Paste it again in a minute."), nil //nolint:nilerr // the message was accepted
+	case o.Unread > 0:
+		return unfinished(o, "Part of the message could not be read. Copy all of it, and paste it again."), nil
+	case o.Short > 0:
+		return unfinished(o, "The removal needs more admins. If you have another message, paste that too. If not, tell the sender."), nil
+	case len(o.Barred) == 0:
+		return say("good", "The message is taken", "It cuts no device off."), nil
+	}
+	return p.confirm(ctx, claim{api.News{At: api.AtSite, Barred: o.Barred}, lists.Few(o.Names, mostFound)})
 }
 
-func judge(o api.Outcome) verdict {
-	var lines []string
-	if len(o.Barred) > 0 {
-		lines = append(lines, "This computer has cut off "+lists.Few(o.Barred, mostFound)+", and tells the others at this site.")
+func unfinished(o api.Orders, next string) verdict {
+	v := say("warn", "Not finished", next)
+	if len(o.Names) > 0 {
+		v.Lines = append(v.Lines, "This computer has cut off "+lists.Few(o.Names, mostFound)+".")
 	}
-	notes := strings.Join(o.Notes, "; ")
-	if notes != "" {
-		lines = append(lines, "If an admin asks, it says: "+notes+".")
+	v.Lines = append(v.Lines, "If an admin asks, it says: "+strings.Join(o.Notes, "; ")+".")
+	return v
+}
+
+// A claim is a report or a removal that this computer holds, with the devices that it is about.
+type claim struct {
+	News    api.News `json:"news"`
+	Devices string   `json:"devices"`
+}
+
+// confirm is the only source of a good verdict on a claim. It never says that an admin has heard, since no device can know that.
+func (p page) confirm(ctx context.Context, c claim) (v verdict, _ error) {
+	const until = "The device keeps its access until the admins act."
+	confirmed, _ := p.reception.Confirm(ctx, c.News) // a failure is silence
+	switch removal := len(c.News.Barred) > 0; {
+	case confirmed && removal:
+		return say("good", "Done", "This computer has cut off "+c.Devices+", and the site has confirmed that it has the removal."), nil
+	case confirmed:
+		return say("good", "You have reported "+c.Devices, "The report is on its way to the admins. "+until,
+			"Phone an admin as well if you hear nothing soon, or if the device turns up."), nil
+	case removal:
+		v = say("warn", "Not finished", "This computer has cut off "+c.Devices+", but the rest of the site has not confirmed that.",
+			"Leave this computer on, and check its network cable or Wi-Fi. If this does not change to Done in a minute, paste the message at another computer, and tell the sender.")
+	default:
+		v = say("warn", "Phone an admin now", "Your report on "+c.Devices+" is saved, but no other site has confirmed it yet. Leave this computer on, and it goes on trying.", until)
 	}
-	switch {
-	case strings.Contains(notes, api.LeftOut):
-		return say("warn", "Not finished", slices.Insert(lines, 0, "Part of the message could not be read. Copy all of it, and paste it again.")...)
-	case strings.Contains(notes, api.NotRemoved):
-		return say("warn", "Not finished", slices.Insert(lines, 0, "The removal needs more admins. If you have another message, paste that too. If not, tell the sender.")...)
-	case len(o.Barred) > 0:
-		return say("good", "Done", lines...)
-	case o.Taken == 0:
-		return say("good", "This computer had that message already", lines...)
-	}
-	return say("good", "The message is taken", slices.Insert(lines, 0, "It cut nothing more off.")...)
+	v.Again = &c
+	return v, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type daemon struct {
 	connection api.Connection
 	down       error
 	acts       atomic.Int32
+	// heard is the word of the other devices.
+	heard atomic.Bool
 }
 
 func (d *daemon) set(c api.Connection, down error) {
@@ -51,7 +54,21 @@ func (d *daemon) Reportable(context.Context, string) ([]api.Reportable, error) {
 
 func (d *daemon) Report(context.Context, api.ReportQuery) (api.Filed, error) {
 	d.acts.Add(1)
-	return api.Filed{Report: api.Report{Device: "odd"}}, nil
+	return api.Filed{Report: api.Report{Device: "odd", Hash: wire.Hash{1}}}, nil
+}
+
+func (d *daemon) ImportOrders(context.Context, []string) (api.Outcome, error) {
+	return api.Outcome{}, nil
+}
+
+func (d *daemon) ReadOrders(context.Context, []string) (api.Orders, error) {
+	return api.Orders{Barred: []wire.Key{{2}}, Names: []string{"tablet"}}, nil
+}
+
+func (d *daemon) Confirm(_ context.Context, n api.News) (bool, error) {
+	report := n.At == api.Elsewhere && n.Report == wire.Hash{1}
+	removal := n.At == api.AtSite && slices.Equal(n.Barred, []wire.Key{{2}})
+	return (report || removal) && d.heard.Load(), nil
 }
 
 func serve(t *testing.T) (*daemon, *httptest.Server) {
@@ -78,7 +95,7 @@ func TestThePageFollowsTheConnection(t *testing.T) {
 	tab.Click("odd")
 	tab.See(`which belongs to <img src=x onerror=document.write(1)> José\u202e`)
 	tab.Click("Report it to the admins")
-	tab.See("Phone an admin now", "cannot send it")
+	tab.See("Phone an admin now", "no other site has confirmed it")
 
 	d.set(api.Connection{Touch: api.TouchAll, Refusal: "its lease has lapsed"}, nil)
 	tab.See("Not connected", "Its lease has lapsed.")
@@ -86,6 +103,34 @@ func TestThePageFollowsTheConnection(t *testing.T) {
 	tab.See("qmesh is not running")
 	s.Close()
 	tab.See("This page has closed")
+}
+
+// The device believes itself connected throughout, as it does for a while after its cable is pulled.
+func TestThePageAwaitsAnotherDevicesWord(t *testing.T) {
+	d, s := serve(t)
+	tab := browser.Open(t)
+	tab.Go(s.URL + "/#token=" + token)
+	choose := func() {
+		tab.Type("Name", "jose")
+		tab.Click("Find")
+		tab.Click("odd")
+	}
+	choose()
+	tab.Type("Taken from the front desk", "left on the bus")
+	tab.Click("Report it to the admins")
+	tab.See("Phone an admin now")
+	tab.Miss("on its way")
+	browser.Read(tab, chromedp.Evaluate[string](`document.getElementById("message").value = "qmesh-order4:AAAA"`))
+	tab.Click("Enter the removal")
+	tab.See("Not finished", "has cut off tablet", "Leave this computer on")
+
+	d.heard.Store(true)
+	tab.See("You have reported odd", "on its way", "the site has confirmed")
+	tab.Miss("Not finished")
+	tab.Miss("Phone an admin now")
+	if choose(); browser.Read(tab, chromedp.Evaluate[string](`document.getElementById("reason").value`)) != "" {
+		t.Error("the last reason goes with the next device")
+	}
 }
 
 func TestAnotherSiteCannotUseThePage(t *testing.T) {
@@ -124,24 +169,30 @@ func TestAnotherSiteCannotUseThePage(t *testing.T) {
 
 type importer struct {
 	api.Reception
-	outcome api.Outcome
-	err     error
+	orders api.Orders
+	err    error
+	heard  bool
 }
 
 func (i importer) ImportOrders(context.Context, []string) (api.Outcome, error) {
-	return i.outcome, i.err
+	return api.Outcome{}, i.err
 }
+func (i importer) ReadOrders(context.Context, []string) (api.Orders, error) { return i.orders, nil }
+func (i importer) Confirm(context.Context, api.News) (bool, error)          { return i.heard, nil }
 
 func TestARemovalIsDoneOnlyWhenNothingIsLeft(t *testing.T) {
+	barred, replayed := []wire.Key{{1}}, fmt.Errorf("%w: held", wire.ErrReplayed)
 	for _, c := range []struct {
 		importer
 		want string
 	}{
-		{importer{outcome: api.Outcome{Taken: 1, Barred: []string{"a"}}}, "good"},
-		{importer{outcome: api.Outcome{Taken: 1, Barred: []string{"a"}, Notes: []string{"b " + api.NotRemoved}}}, "warn"},
-		{importer{outcome: api.Outcome{Taken: 1, Barred: []string{"a"}, Notes: []string{api.LeftOut}}}, "warn"},
-		{importer{err: fmt.Errorf("%w: held", wire.ErrReplayed)}, "good"},
-		{importer{err: fmt.Errorf("%w: held; a %s", wire.ErrReplayed, api.NotRemoved)}, "warn"},
+		{importer{orders: api.Orders{Barred: barred}, heard: true}, "good"},
+		{importer{orders: api.Orders{Barred: barred}}, "warn"},
+		{importer{orders: api.Orders{Barred: barred, Short: 1}, heard: true}, "warn"},
+		{importer{orders: api.Orders{Barred: barred, Unread: 1}, heard: true}, "warn"},
+		{importer{orders: api.Orders{Barred: barred}, err: replayed, heard: true}, "good"},
+		{importer{orders: api.Orders{Barred: barred}, err: replayed}, "warn"},
+		{importer{orders: api.Orders{Short: 1}, err: replayed, heard: true}, "warn"},
 		{importer{err: wire.ErrForged}, ""},
 	} {
 		if got, _ := (page{c.importer}).removal(t.Context(), "qmesh-order4:AAAA"); got.Tone != c.want {

@@ -41,13 +41,35 @@ async function watch() {
   setTimeout(watch, 2000);
 }
 
+// awaited holds, by container, the answer there that other devices have yet to confirm.
+const awaited = {};
+
+// follow returns an answer's card, and replaces that once other devices confirm it.
+function follow(container, answer) {
+  const askAgain = async () => {
+    if (awaited[container] !== answer) return;
+    const newer = await post("again", answer.again).catch((error) => (error instanceof Ended ? null : answer));
+    if (!newer || awaited[container] !== answer) return;
+    if (newer.again) setTimeout(askAgain, 2000);
+    else show(container, verdict(newer));
+  };
+  awaited[container] = answer;
+  if (answer.again) setTimeout(askAgain, 2000);
+  return verdict(answer);
+}
+
+function clear(container) {
+  delete awaited[container];
+  show(container);
+}
+
 // onSubmit shows in a container what act returns, and lets the form be sent only once at a time.
 function onSubmit(form, container, failure, act) {
   byId(form).onsubmit = async (event) => {
     event.preventDefault();
     const button = byId(form).querySelector("button");
     button.disabled = true;
-    show(container);
+    clear(container);
     show(container, await act().catch((error) => trouble(failure, error)));
     button.disabled = false;
     byId(container).scrollIntoView({ block: "nearest" });
@@ -61,12 +83,13 @@ function choose(device) {
   show("found");
   byId("chosen").replaceChildren(el("span", `Report ${device.name}`, device.owner && `, which belongs to ${device.owner}`));
   byId("report").hidden = false;
+  byId("reason").value = "";
   byId("reason").focus();
 }
 
 onSubmit("find", "found", "Nothing could be looked up", async () => {
   byId("report").hidden = true;
-  show("reported");
+  clear("reported");
   const { devices, more } = await post("find", byId("whom").value);
   if (devices.length === 0) {
     return verdict({ tone: "warn", heading: "No device found", lines: ["Try part of the name. For someone from another site, give the whole of it. Otherwise phone an admin."] });
@@ -78,13 +101,14 @@ onSubmit("find", "found", "Nothing could be looked up", async () => {
 onSubmit("report", "reported", "Not reported. Phone an admin", async () => {
   const answer = await post("report", { device: chosen.key, reason: byId("reason").value });
   byId("report").hidden = true;
-  return verdict(answer);
+  byId("reason").value = "";
+  return follow("reported", answer);
 });
 
 onSubmit("removal", "removed", "The message was not accepted", async () => {
   const answer = await post("removal", byId("message").value);
   byId("message").value = "";
-  return verdict(answer);
+  return follow("removed", answer);
 });
 
 watch();
