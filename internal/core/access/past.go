@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
@@ -22,6 +23,9 @@ type Evidence struct {
 	// Now is a time by which all of it had happened.
 	Now time.Time
 }
+
+// ErrPastAGap refuses a time at which an entry that the history lacks may have been in force.
+const ErrPastAGap wire.Refusal = "partial-history"
 
 // During answers for a period, or for a moment if its ends are equal.
 func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
@@ -37,6 +41,13 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 		return a, err
 	}
 	last := d.possiblyBefore(period.until)
+	if lacked := len(d.entries); !e.History.Whole() {
+		if last == lacked-1 {
+			return a, fmt.Errorf("%w: this device lacks entry %d, so it can answer only for times before %s; ask another voucher, or use an exported history",
+				ErrPastAGap, lacked, max(d.entries[last].from, 0).time().Format(time.RFC3339))
+		}
+		a.doubt("gap", "This device lacks entry %d. A device whose removal was logged from there on may have been shut out already.", lacked)
+	}
 	s := &sweep{dates: d, service: q.Service, find: find, period: period, lease: longestLease(e.History, d, period.from, last), totals: map[source]*total{}}
 	s.first = d.surelyBy(period.from - s.lease)
 	r, next := roster.Empty(), 0
@@ -76,7 +87,7 @@ func longestLease(h *chain.History, d *dates, at moment, last int) (longest mome
 		if p := int(ref.Position); p <= last && d.inForce(p, replaced).until+length(steps[ref]) > at {
 			longest = max(longest, length(steps[ref]))
 		}
-		replaced = int(ref.Position)
+		replaced = min(replaced, int(ref.Position))
 	}
 	return longest
 }

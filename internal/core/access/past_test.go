@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +36,23 @@ func TestAFullNameFindsADeviceInTheNetworkThatItHadThen(t *testing.T) {
 		if got, want := w.ask(target, at), w.ask("laptop", at); len(got.Devices) != len(want.Devices) || len(want.Devices) == 0 || doubts(got, "absent") {
 			t.Errorf("%s has %d callers and the doubts %v, and laptop has %d", target, len(got.Devices), got.Doubts, len(want.Devices))
 		}
+	}
+}
+
+func TestAHistoryWithAGapAnswersOnlyForTimesBeforeIt(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	before := w.now.Add(time.Minute)
+	for _, suffix := range []string{"one.internal", "two.internal", "three.internal"} {
+		w.now = w.now.Add(time.Hour)
+		w.log(w.proposed(roster.Change{Suffix: suffix}))
+	}
+	e, q := w.evidence(true), access.Question{Target: "laptop"}
+	e.History.Entries = e.History.Entries[:2]
+	if a, err := access.During(e, q, before, before); err != nil || len(a.Devices) != len(w.ask("laptop", before).Devices) || !doubts(a, "gap") {
+		t.Errorf("before the gap: %+v: %v", a, err)
+	}
+	if _, err := access.During(e, q, w.now, w.now); !errors.Is(err, access.ErrPastAGap) {
+		t.Errorf("after the gap: %v", err)
 	}
 }
 

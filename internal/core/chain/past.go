@@ -17,7 +17,7 @@ import (
 type History struct {
 	// Ledger is at the head, and holds the orders that were not logged yet.
 	Ledger *Ledger
-	// Entries begins with genesis.
+	// Entries begins with genesis. It ends with the head, unless OpenBeginning made it.
 	Entries []PastEntry
 	// Mandates holds what each authority entry installed.
 	Mandates map[Ref]*Mandate
@@ -36,7 +36,21 @@ func OpenHistory(b Bundle, scheme wire.Scheme) (*History, error) {
 	if b.Checkpoint == nil || b.Checkpoint.Head == nil || uint64(len(b.Past)) != b.Checkpoint.Head.Entry.Header.Position {
 		return nil, fmt.Errorf("%w: this is not a whole history; write one with 'qmesh export --history' on a voucher", wire.ErrTruncated)
 	}
-	records := append(slices.Clip(b.Past), *b.Checkpoint.Head)
+	return openHistory(b, append(slices.Clip(b.Past), *b.Checkpoint.Head), scheme)
+}
+
+// OpenBeginning is OpenHistory for a device's own entries before a gap. Nothing ties those to the head, so it suits no file.
+func OpenBeginning(b Bundle, scheme wire.Scheme) (*History, error) {
+	if b.Checkpoint == nil || b.Checkpoint.Head == nil || len(b.Past) == 0 {
+		return nil, fmt.Errorf("%w: the log's first entry is missing", wire.ErrTruncated)
+	}
+	return openHistory(b, b.Past, scheme)
+}
+
+// Whole reports whether Entries goes on to the head.
+func (h *History) Whole() bool { return uint64(len(h.Entries)) > h.Ledger.Head().Header.Position }
+
+func openHistory(b Bundle, records []Record, scheme wire.Scheme) (*History, error) {
 	id := records[0].Entry.Header.Hash()
 	if b.Log != (wire.Hash{}) && b.Log != id {
 		return nil, fmt.Errorf("%w: this starts log %s, not %s", wire.ErrForeign, id.Short(), b.Log.Short())

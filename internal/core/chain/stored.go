@@ -21,11 +21,22 @@ type Archive struct {
 
 // Archive reads from a disk that holds all of l's Writes so far.
 func (l *Ledger) Archive(from store.Lender) *Archive {
-	return &Archive{Ledger{head: l.head, state: l.state, disk: disk{store: from, steps: l.disk.steps, err: l.disk.err}}, from}
+	return &Archive{Ledger{head: l.head, state: l.state, disk: disk{store: from, steps: l.disk.steps, err: l.disk.err, keepsAll: l.disk.keepsAll}}, from}
 }
 
 // Record is like Ledger.Record.
 func (a *Archive) Record(position uint64) (Record, bool) { return a.l.Record(position) }
+
+// NextHeld returns the first position, from one on, whose entry is held or is past the head. A jump by checkpoint leaves older entries below the floor.
+func (a *Archive) NextHeld(from uint64) uint64 {
+	s := &a.l.state
+	for position := from; position < s.Floor && (position < s.Whole || a.l.disk.keepsAll); position++ {
+		if a.l.disk.get(recordKey(position)) != nil {
+			return position
+		}
+	}
+	return max(from, s.Floor)
+}
 
 // MandateAt is like Ledger.MandateAt.
 func (a *Archive) MandateAt(r Ref) (*Mandate, bool) { return a.l.MandateAt(r) }

@@ -28,4 +28,6 @@ func LANs(r *roster.Roster, target End) (ends []End) {
 	return ends
 }
 
-func narrows(part, whole netip.Prefix) bool { return part.Overlaps(whole) && part.Bits() > whole.Bits() }
+func narrows(part, whole netip.Prefix) bool {
+	return part.Overlaps(whole) && part.Bits() > whole.Bits()
+}

@@ -129,6 +129,8 @@ const (
 	Accepted What = "accepted"
 	// History is the whole log from genesis, which vouchers keep.
 	History What = "history"
+	// Beginning is History as far as its first gap, for chain.OpenBeginning. No other device takes it.
+	Beginning What = "beginning"
 	// Notes is what the device has noted beside the log, for account.Import. No other device takes it.
 	Notes What = "notes"
 )
@@ -140,6 +142,8 @@ type LogQuery struct {
 	Last  bool   `json:"last"`
 	// Actions asks for those of each change.
 	Actions bool `json:"actions,omitempty"`
+	// Older also asks for the entries that the device holds before a gap. Limit then counts positions from the first that it holds.
+	Older bool `json:"older,omitempty"`
 }
 
 type readersQuery struct {

@@ -35,6 +35,9 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	if q.Older {
+		next = archive.NextHeld(q.From)
+	}
 	if limit := uint64(max(q.Limit, 0)); limit > 0 && next < end && end-next > limit {
 		if q.Last {
 			next = end - limit
@@ -63,6 +66,7 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 			})
 			return nil, err
 		} else if !ok {
+			next = archive.NextHeld(next+1) - 1
 			continue
 		}
 		entry, err := narrator.Describe(record, mandate, recordsFrom(archive, next+1))

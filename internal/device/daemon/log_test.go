@@ -44,6 +44,41 @@ func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
 	}
 }
 
+func TestAVoucherGivesTheEntriesThatItKeptBeforeAGap(t *testing.T) {
+	t.Parallel()
+	const name = "clinic-1-gateway"
+	org, dir := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 2)}), t.TempDir()
+	org.Fill(7, 0)
+	id := store.Identity{Name: name, Seed: chaintest.KeySeed(1, name), Invitation: store.Invitation{Log: org.Scope.Log}}
+	if err := create(dir, id, org.History().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	d, err := open(Config{Dir: dir}, diskPatience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	org.Fill(200, 0)
+	if _, err := d.Import(t.Context(), org.Ledger().Export(false).Encode()); err != nil {
+		t.Fatal(err)
+	}
+	entries, err := d.Log(t.Context(), api.LogQuery{Older: true})
+	if err != nil || len(entries) < 9 || entries[0].Position != 0 || entries[7].Position != 7 || entries[8].Position < 100 {
+		t.Fatalf("%d entries: %v", len(entries), err)
+	}
+	data, err := d.Export(t.Context(), api.Beginning)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, err := chain.DecodeBundle(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if h, err := chain.OpenBeginning(b, nil); err != nil || len(h.Entries) != 8 || h.Whole() {
+		t.Errorf("its beginning does not open: %v", err)
+	}
+}
+
 func TestAnAuditReportsDamageToTheLedger(t *testing.T) {
 	t.Parallel()
 	for name, audit := range map[string]func(*Daemon) error{

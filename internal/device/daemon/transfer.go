@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"slices"
@@ -45,6 +46,9 @@ func (d *Daemon) export(what api.What) ([]byte, error) {
 	if what == api.Notes {
 		return account.Export(d.db)
 	}
+	if what == api.Beginning {
+		return d.beginning()
+	}
 	if what == api.Present {
 		return access.Snapshot(d.id.Invitation.Log, d.View(), d.cfg.Clock.Now()), nil
 	}
@@ -74,6 +78,26 @@ func (d *Daemon) history() (file io.Reader, size int, ok bool) {
 		return nil, 0, false
 	}
 	return archive.EncodeWithPast(b)
+}
+
+// beginning reads the entries before the first gap, beside the replica.
+func (d *Daemon) beginning() ([]byte, error) {
+	var b chain.Bundle
+	archive, err := ask(d, func(r *replica.Replica, _ clock.Time) (*chain.Archive, error) {
+		l := r.Ledger()
+		if l.Empty() {
+			return nil, errNotAdmitted
+		}
+		b = l.ForAnyDevice(l.Export(false))
+		return l.Archive(d.db), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if b.Past = slices.Collect(recordsFrom(archive, 0)); len(b.Past) < 2 {
+		return nil, fmt.Errorf("%w: this device lacks the first entries", replica.ErrPartial)
+	}
+	return b.Encode(), archive.Err()
 }
 
 // invitedVouchers is how many vouchers an invitation names.

@@ -78,7 +78,17 @@ func AccessNow(ctx context.Context, d Device, q access.Question) (access.Answer,
 
 // AccessAtVoucher answers by a voucher's history and notes. The voucher checked each signature when it took it in.
 func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period) (access.Answer, error) {
+	open := chain.OpenHistory
 	data, err := d.Export(ctx, api.History)
+	if errors.Is(err, replica.ErrPartial) {
+		if beginning, failure := d.Export(ctx, api.Beginning); failure == nil {
+			data, open, err = beginning, chain.OpenBeginning, nil
+		}
+	}
+	if err != nil {
+		return access.Answer{}, err
+	}
+	b, err := DecodeHistory(data)
 	if err != nil {
 		return access.Answer{}, err
 	}
@@ -86,7 +96,7 @@ func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period)
 	if e.Notes, err = Notes(ctx, d); err != nil {
 		return access.Answer{}, err
 	}
-	if e.History, err = openHistory(data, wire.Hash{}, func([]wire.Claim) bool { return true }); err != nil {
+	if e.History, err = open(b, func([]wire.Claim) bool { return true }); err != nil {
 		return access.Answer{}, err
 	}
 	return access.During(e, q, p.From, p.Until)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
@@ -50,15 +51,15 @@ func News(ctx context.Context, s Source) (next func() error) {
 // ErrGap means that a device does not hold an entry that a follower must not miss.
 var ErrGap = errors.New("this device does not hold all of those entries")
 
-// Follow hands each accepted entry from a position on to each, once and in order, until ctx ends or each fails.
-// It waits out a daemon that has stopped, and tells away each time that begins.
-func Follow(ctx context.Context, s Source, q api.LogQuery, each func(api.Entry) error, away func(error)) error {
+// Follow hands each accepted entry from a position on to each, once and in order, until ctx ends or each fails. After is the
+// hash of the entry before that position, or zero. It waits out a daemon that has stopped, and tells away each time that begins.
+func Follow(ctx context.Context, s Source, q api.LogQuery, after wire.Hash, each func(api.Entry) error, away func(error)) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	next, wasAway := News(ctx, s), false
-	var last *api.Entry
+	at := bookmark{after: after, made: time.Now()}
 	for q.Limit = followPage; ctx.Err() == nil; {
-		entries, err := continuation(ctx, s, q, last)
+		entries, err := at.continuation(ctx, s, q)
 		isAway := DaemonAway(err)
 		if err != nil && !isAway {
 			return err
@@ -72,7 +73,7 @@ func Follow(ctx context.Context, s Source, q api.LogQuery, each func(api.Entry) 
 			if err := each(e); err != nil {
 				return err
 			}
-			q.From, last = q.From+1, &e
+			q.From, at.after = q.From+1, e.Hash
 		}
 		if wasAway = isAway; len(entries) < followPage {
 			_ = next() // the loop sees its end
@@ -81,18 +82,39 @@ func Follow(ctx context.Context, s Source, q api.LogQuery, each func(api.Entry) 
 	return ctx.Err()
 }
 
-// continuation returns the entries that a query finds, unless the daemon now has another entry in the place of the last one seen.
-func continuation(ctx context.Context, s Source, q api.LogQuery, last *api.Entry) ([]api.Entry, error) {
+// A bookmark is what a follower knows of the entries that its reader has already.
+type bookmark struct {
+	// after is the hash of the last, if that is known.
+	after wire.Hash
+	// made is a time by which the reader had them all.
+	made time.Time
+	// behind means that the device has been seen to lack the last.
+	behind bool
+}
+
+// continuation returns the entries that a query finds, unless the daemon has others in the place of those that the reader has.
+func (b *bookmark) continuation(ctx context.Context, s Source, q api.LogQuery) ([]api.Entry, error) {
 	entries, err := s.Log(ctx, q)
-	if err != nil || len(entries) == 0 || last == nil {
+	if err != nil || q.From == 0 {
 		return entries, err
 	}
-	held, err := s.Log(ctx, api.LogQuery{From: last.Position, Limit: 1})
-	if err != nil {
+	last := q.From - 1
+	held, err := s.Log(ctx, api.LogQuery{From: last, Limit: 1, Older: q.Older})
+	if len(held) == 0 && err == nil {
+		b.behind = true
+		held, err = s.Log(ctx, api.LogQuery{Last: true, Limit: 1})
+		held = lists.Filter(held, func(e api.Entry) bool { return e.Position <= last }) // or it has just caught up, and the next turn checks that
+	}
+	if err != nil || len(held) == 0 {
 		return nil, err
 	}
-	if len(held) > 0 && held[0].Position == last.Position && held[0].Hash != last.Hash {
-		return nil, fmt.Errorf("%w: this device now holds another log, which differs at entry %d", wire.ErrForeign, last.Position)
+	switch e, hashed := held[0], b.after != (wire.Hash{}); {
+	case hashed && e.Position == last && e.Hash != b.after:
+		return nil, fmt.Errorf("%w: this device now holds another log, which differs at entry %d or before", wire.ErrForeign, last)
+	case hashed && e.Position > last:
+		return nil, fmt.Errorf("%w: it lacks entry %d; follow the log at a voucher", ErrGap, last)
+	case !hashed && b.behind && e.Position <= last && e.Time.After(b.made):
+		return nil, fmt.Errorf("%w: entry %d was signed just now, so the log was restored or never reached %d; read it again from an earlier position", wire.ErrForeign, e.Position, last)
 	}
 	return entries, nil
 }

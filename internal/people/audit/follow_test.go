@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
@@ -40,7 +41,7 @@ func (l *growingLog) Watch(ctx context.Context, each func(view.Event) error) err
 func TestAFollowerGetsEachEntryOnceOrFails(t *testing.T) {
 	enough := errors.New("enough")
 	follow := func(from uint64) (seen []uint64, err error) {
-		err = Follow(t.Context(), &growingLog{Rand: rand.New(rand.NewPCG(1, 1)), floor: 10}, api.LogQuery{From: from}, func(e api.Entry) error {
+		err = Follow(t.Context(), &growingLog{Rand: rand.New(rand.NewPCG(1, 1)), floor: 10}, api.LogQuery{From: from}, wire.Hash{}, func(e api.Entry) error {
 			if seen = append(seen, e.Position); len(seen) == 3000 {
 				return enough
 			}
@@ -75,7 +76,7 @@ func (l *replacedLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entr
 }
 
 func TestAFollowerNeverGoesOnInAnotherLog(t *testing.T) {
-	err := Follow(t.Context(), &replacedLog{}, api.LogQuery{}, func(e api.Entry) error {
+	err := Follow(t.Context(), &replacedLog{}, api.LogQuery{}, wire.Hash{}, func(e api.Entry) error {
 		if e.Hash[0] != 1 {
 			return fmt.Errorf("entry %d is of the second log", e.Position)
 		}
@@ -83,5 +84,42 @@ func TestAFollowerNeverGoesOnInAnotherLog(t *testing.T) {
 	}, func(error) {})
 	if !errors.Is(err, wire.ErrForeign) {
 		t.Error(err)
+	}
+}
+
+// A restoredLog ends at entry 2, and gains an entry with each call. Those were signed at some time.
+type restoredLog struct {
+	growingLog
+	signed time.Time
+}
+
+func (l *restoredLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry, _ error) {
+	l.end++
+	end := 3 + l.end/8
+	if q.Last {
+		q.From = end - 1
+	}
+	for p := q.From; p < end && len(entries) < q.Limit; p++ {
+		entries = append(entries, api.Entry{Position: p, Hash: wire.Hash{1, byte(p)}, Time: l.signed})
+	}
+	return entries, nil
+}
+
+func TestAResumedFollowerFailsIfItsEntriesWereReplaced(t *testing.T) {
+	wentOn, before, since := errors.New("it went on"), time.Now().Add(-time.Hour), time.Now().Add(time.Minute)
+	for name, c := range map[string]struct {
+		signed time.Time
+		after  wire.Hash
+		want   error
+	}{
+		"the old entries come back": {before, wire.Hash{}, wentOn},
+		"new ones are signed":       {since, wire.Hash{}, wire.ErrForeign},
+		"the hash fits":             {since, wire.Hash{1, 5}, wentOn},
+		"the hash is another's":     {before, wire.Hash{2, 5}, wire.ErrForeign},
+	} {
+		err := Follow(t.Context(), &restoredLog{signed: c.signed}, api.LogQuery{From: 6}, c.after, func(api.Entry) error { return wentOn }, func(error) {})
+		if !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

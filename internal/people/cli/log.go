@@ -29,6 +29,7 @@ func (a *app) logCommand() *cobra.Command {
 		q                api.LogQuery
 		last             uint16
 		all, csv, follow bool
+		after            string
 	)
 	cmd := &cobra.Command{
 		Use:   "log",
@@ -38,14 +39,16 @@ prints all that this device holds. Vouchers hold the whole log, and other
 devices its recent part.
 
 With --follow and --json it prints a line for each entry, until interrupted. To
-resume, give --from the last position that you stored, plus one. It fails if it
-would have to skip an entry, and waits while the daemon restarts.`,
+resume, give --from the last position that you stored, plus one, and --after that
+entry's hash. It fails if it would have to skip an entry, or if a restore has put
+another in that one's place. It waits while the daemon restarts.`,
 		Example: `  qmesh log
   qmesh log --from 120
-  qmesh log --follow --from 120 --json
+  qmesh log --follow --from 120 --after HASH --json
   qmesh log --csv > audit.csv`,
 		Args: operands(),
 	}
+	var resumed wire.Hash
 	show := func(ctx context.Context, svc api.Service, _ []string) error {
 		ranged := all || last != 0 || cmd.Flags().Changed("from")
 		brief := !ranged && !csv && !a.json
@@ -53,7 +56,7 @@ would have to skip an entry, and waits while the daemon restarts.`,
 			q.Limit = shownEntries
 		}
 		if q.Last, q.Actions = q.Limit > 0, a.json; follow {
-			return a.followLog(ctx, svc, q, cmd.Flags().Changed("from"))
+			return a.followLog(ctx, svc, q, cmd.Flags().Changed("from"), resumed)
 		}
 		entries, err := readLog(ctx, svc, q)
 		if err != nil {
@@ -68,6 +71,9 @@ would have to skip an entry, and waits while the daemon restarts.`,
 		return err
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("after") && (!follow || q.From == 0 || resumed.UnmarshalText([]byte(after)) != nil) {
+			return usagef("--after takes the whole hash of the entry before --from, and goes with --follow")
+		}
 		if follow {
 			return serve(a.awaitedDaemon, show)(cmd, args)
 		}
@@ -75,6 +81,7 @@ would have to skip an entry, and waits while the daemon restarts.`,
 	}
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "go on printing entries as they are accepted")
 	cmd.Flags().Uint64Var(&q.From, "from", 0, "start at `POSITION`")
+	cmd.Flags().StringVar(&after, "after", "", "follow only a log whose entry before --from has this `HASH`")
 	cmd.Flags().Uint16VarP(&last, "last", "n", 0, "only the newest `N` entries")
 	cmd.Flags().BoolVar(&all, "all", false, "every entry, in full")
 	cmd.Flags().BoolVar(&csv, "csv", false, "print CSV, with a row for each thing that an entry did")
@@ -87,7 +94,7 @@ would have to skip an entry, and waits while the daemon restarts.`,
 }
 
 func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry, error) {
-	if q.Last {
+	if q.Older = true; q.Last {
 		entries, err := svc.Log(ctx, q)
 		return orEmpty(entries), err
 	}
@@ -102,7 +109,7 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 		}
 	}
 	if end > longLog { // most of its pages may not be held
-		first, err := svc.Log(ctx, api.LogQuery{From: from, Limit: 1})
+		first, err := svc.Log(ctx, api.LogQuery{From: from, Limit: 1, Older: true})
 		if err != nil || len(first) == 0 {
 			return orEmpty(first), err
 		}
@@ -114,7 +121,7 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 	for i := range pages {
 		start := from + uint64(i)*logPage
 		readers.Go(func() error {
-			page, err := svc.Log(ctx, api.LogQuery{From: start, Limit: logPage, Actions: q.Actions})
+			page, err := svc.Log(ctx, api.LogQuery{From: start, Limit: logPage, Actions: q.Actions, Older: true})
 			// A device that has dropped old entries meanwhile begins further on.
 			pages[i] = slices.DeleteFunc(page, func(e api.Entry) bool { return e.Position >= start+logPage })
 			return err
@@ -136,10 +143,24 @@ func (a *app) noteGaps(entries []api.Entry, q api.LogQuery, brief bool) {
 	}
 	switch held := uint64(len(entries)); {
 	case held < wanted:
-		a.notef("This device holds only %d of these %d entries. A voucher holds them all.", held, wanted)
+		a.notef("This device holds only %d of these %d entries, and lacks %s. Vouchers fetch all that any device has kept.",
+			held, wanted, someOf(gaps(entries, entries[len(entries)-1].Position+1-wanted), 5))
 	case brief && entries[0].Position > 0:
 		a.notef("See earlier entries with --from or --all.")
 	}
+}
+
+// gaps names the runs of positions, from one on, that some entries skip.
+func gaps(entries []api.Entry, from uint64) (runs []string) {
+	for _, e := range entries {
+		if e.Position == from+1 {
+			runs = append(runs, fmt.Sprint(from))
+		} else if e.Position > from {
+			runs = append(runs, fmt.Sprintf("%d to %d", from, e.Position-1))
+		}
+		from = e.Position + 1
+	}
+	return runs
 }
 
 func (a *app) printLog(entries []api.Entry, brief bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/audit"
 )
@@ -17,8 +18,8 @@ func (a *app) awaitedDaemon() (api.Service, error) {
 	return svc, err
 }
 
-// followLog starts where a query without --follow would.
-func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, exact bool) error {
+// followLog starts at the exact position, or else among the newest entries that have no gap. After is the hash of the entry before, if that is known.
+func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, exact bool, after wire.Hash) error {
 	if !exact {
 		first, err := svc.Log(ctx, api.LogQuery{Last: q.Last, Limit: max(q.Limit, 1)})
 		if err != nil {
@@ -27,7 +28,7 @@ func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, ex
 			q.From = first[0].Position
 		}
 	}
-	err := audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions},
+	err := audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions, Older: exact}, after,
 		func(e api.Entry) error { return report(a, e, func() { a.printLog([]api.Entry{e}, false) }) },
 		func(error) { a.notef("The daemon does not answer. This goes on when it does.") })
 	if ctx.Err() != nil {
