@@ -14,6 +14,9 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 		61002570:   "a rejected change was saved only at a device that lies",
 		4563003326: "an admin who could not sign a voter's opener went on waiting for denials",
 		4508202423: "a rejected change was saved only at a removed device",
+		150000108:  "a thaw reversed a saved chain",
+		1150000180: "a thaw reversed a saved chain that went on in a later term",
+		150000517:  "a thaw reversed the rest of a saved chain that another contradicted",
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

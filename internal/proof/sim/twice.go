@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer/safety"
+)
+
+// Once an admin has signed twice, two quorums need share no honest admin, and rival chains can both be saved.
+// This file names the pairs of changes that no rule can then order. The check of order excuses only those.
+
+// A saving is a change, an entry that holds it, and its place in the accepted log.
+type saving struct {
+	in     *entry
+	change wire.Hash
+	landed place
+}
+
+// unorderable says why no rule could have logged first ahead of second, or is "".
+func (o *oracle) unorderable(first, second saving) string {
+	together := first.landed.position == second.landed.position
+	switch {
+	case !o.suspects():
+	case !together && o.passedUnawares(first):
+		return "only a double-signer knew of both sides"
+	case together && o.savedAhead(second.change, first.change):
+		return "another saved chain has the other order"
+	case together && o.savedOnlyElsewhere(second):
+		return "no signer knew that the chain was saved"
+	}
+	return ""
+}
+
+// passedUnawares reports whether the entry that took a saved change's place owes that to a double-signer: it is a rival
+// in the same term, or an opener that none of the change's honest voters signed, or that has a false denial of it.
+func (o *oracle) passedUnawares(s saving) bool {
+	passer := o.chain[slices.IndexFunc(o.chain, func(e *entry) bool { return !safety.Above(s.in.Header.Slot, e.Header.Slot) })]
+	if passer.Header.Slot.Term == s.in.Header.Slot.Term {
+		return true
+	}
+	if slices.ContainsFunc(lists.Among(passer.deniers[s.change], s.in.voters), o.suspect) {
+		return true
+	}
+	return lists.Every(lists.Among(passer.voters, s.in.voters), o.suspect)
+}
+
+// savedAhead reports whether a change was saved in a lower term than another ever was, or ahead of it in one chain.
+func (o *oracle) savedAhead(change, other wire.Hash) bool {
+	return slices.ContainsFunc(o.savers(change), func(e *entry) bool {
+		later := func(rival *entry) bool { return e.Header.Slot.Term < rival.Header.Slot.Term }
+		behind := func(rival *entry) bool {
+			if rival == e {
+				return slices.Index(e.IDs, change) < slices.Index(e.IDs, other)
+			}
+			for rival != nil && rival != e {
+				rival = rival.parent
+			}
+			return rival == e
+		}
+		return lists.Every(o.savers(other), later) || slices.ContainsFunc(o.savers(other), behind)
+	})
+}
+
+// savedOnlyElsewhere reports whether the admins who logged a change knew it to be saved, and only in other entries.
+func (o *oracle) savedOnlyElsewhere(s saving) bool {
+	seen := o.chain[s.landed.position].seenSaved
+	return !slices.Contains(seen, s.in.Hash) && slices.ContainsFunc(o.savers(s.change), func(e *entry) bool { return slices.Contains(seen, e.Hash) })
+}
+
+// savers returns the saved entries that hold a change and were not accepted.
+func (o *oracle) savers(change wire.Hash) []*entry {
+	return filter(o.order, func(e *entry) bool { return e.saved && !o.accepted(e) && slices.Contains(e.IDs, change) })
+}
+
+// noteSeenSaved follows a sitting at a ledger, by an admin who had voted up to a slot.
+func (o *oracle) noteSeenSaved(l *chain.Ledger, signed chain.Bundle, top chain.Slot) {
+	for _, r := range signed.Records {
+		if h := &r.Entry.Header; h.Opener() && safety.Above(h.Slot, top) {
+			opener := o.entries[h.Hash()]
+			for _, n := range lists.Filter(l.Nodes(), func(n *chain.Node) bool { return n.Saved }) {
+				opener.seenSaved = append(opener.seenSaved, n.Hash)
+			}
+		}
+	}
+}
+
+func (o *oracle) suspect(key wire.Key) bool {
+	return slices.ContainsFunc(o.w.admins, func(a *admin) bool { return a.suspect && a.key() == key })
+}
