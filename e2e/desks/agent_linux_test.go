@@ -118,6 +118,8 @@ func TestOneCommandInstallsADeskAndAnAgentThatItCannotRead(t *testing.T) {
 	here.must(err)
 	rig.WantText(t, useLink(first), public.Key.String())
 	rig.WantText(t, run("cat /run/said.log /run/calls"), public.Key.Short(), "enable qmesh-agent", "enable qmesh-desk")
+	rig.WantText(t, refused("qmesh desk admin3 --url http://localhost:8700 --install --new-browser"), "the phone is NOT shut out")
+	rig.WantText(t, refused("qmesh desk admin3 --url http://localhost:8700 --new-browser"), "the phone is NOT shut out")
 	second := run(install + " --new-browser 2>/run/said.log")
 	rig.WantText(t, useLink(first), "not paired")
 	rig.WantText(t, useLink(second), public.Key.String())

@@ -30,6 +30,9 @@ passkey stops working at once, whether or not the agent runs. The log does not c
 			if err != nil {
 				return err
 			}
+			if admin := desk.Admin(a.state); admin != "" {
+				a.notef("WARNING: a browser still holds a key of %s. If its phone is lost, also run the desk's command with --new-browser.", admin)
+			}
 			return a.showInvitation(file, link)
 		},
 	}

@@ -90,9 +90,8 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 		return a.installDesk(cmd.Context(), site, admin, o)
 	case o.notify != "":
 		return usagef("--notify needs --install; without the service, give 'qmesh up' --notify and --notify-link")
-	case o.afresh && o.agent:
-		return usagef("with --agent, --new-browser needs --install; without the service, run 'qmesh agent pair'")
 	}
+	passkeyStays := a.passkeyStays(o) // which takes root to find out
 	l, listening := listenDesk(cmd.Context(), site, o.listen)
 	if listening == nil {
 		defer l.Close()
@@ -101,7 +100,7 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 		return err
 	}
 	if o.afresh {
-		if err := desk.ShutOut(a.state, admin); err != nil {
+		if err := cmp.Or(desk.ShutOut(a.state, admin), passkeyStays); err != nil {
 			return err
 		}
 		if errno.Is(listening, syscall.EADDRINUSE) && desk.Admin(a.state) == "" {

@@ -20,6 +20,9 @@ import (
 // agentKeyDir holds the keys that "qmesh desk --install --agent" makes. It is root's alone, and outside the directory that the desk's user owns.
 const agentKeyDir = "/var/lib/qmesh-agent"
 
+// agentTakesTaps is in the unit of an agent that serves a desk.
+const agentTakesTaps = "QMESH_TAPS=true"
+
 // otherAgentsAdmin names any other admin who has a key there.
 func otherAgentsAdmin(admin string) string {
 	keys, _ := filepath.Glob(filepath.Join(agentKeyDir, "*.key")) // the pattern is well formed
@@ -29,6 +32,32 @@ func otherAgentsAdmin(admin string) string {
 		}
 	}
 	return ""
+}
+
+// passkeyStays fails if a passkey may be paired with an agent of this desk, and --new-browser would leave it so.
+// Only whoever has the agent's key can shut that out, which the desk's command does when it installs the agent too.
+func (a *app) passkeyStays(o deskOptions) error {
+	if o.agent && o.install {
+		return nil
+	}
+	const advice = "run this again with --install --agent, or without the package run 'qmesh agent pair'"
+	stays := errors.New("the phone is NOT shut out, since its passkey is paired with an agent")
+	if o.agent {
+		return withNext(stays, advice)
+	}
+	traces := []string{passkey.Socket(agentSocketDir(a.state))}
+	if a.state == serviceState {
+		traces = append(traces, agentKeyDir)
+		if unit, _ := os.ReadFile(agentDropIn); strings.Contains(string(unit), agentTakesTaps) {
+			traces = append(traces, agentDropIn)
+		}
+	}
+	for _, trace := range traces {
+		if _, err := os.Lstat(trace); !errors.Is(err, fs.ErrNotExist) {
+			return withNext(stays, advice+"; if that agent's key is retired, delete %s", trace)
+		}
+	}
+	return nil
 }
 
 // installDesksAgent has the packaged agent hold an admin's key, which it makes the first time.

@@ -106,7 +106,7 @@ func (a *app) installDesk(ctx context.Context, site *desk.Site, admin string, o 
 	}
 	hook, changed, err := a.planDeskHook(site, o)
 	if err == nil && o.afresh {
-		err = desk.ShutOut(a.state, admin)
+		err = cmp.Or(desk.ShutOut(a.state, admin), a.passkeyStays(o))
 	}
 	showLink := func() error { return a.showLink(site, admin) }
 	if err == nil && o.agent {

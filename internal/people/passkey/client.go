@@ -29,12 +29,15 @@ const (
 // ErrAway means that the agent did not get a call, or answered none that signs.
 var ErrAway = errors.New("your agent is not running on your desk's machine; tell your IT lead")
 
+// Socket returns the path of an agent's socket in a directory. The file outlasts the agent.
+func Socket(dir string) string { return filepath.Join(dir, socketFile) }
+
 // Listen opens an agent's socket in a directory, for the user who owns another: the desk's.
 func Listen(ctx context.Context, dir, desks string) (net.Listener, error) {
 	if conn, err := dial(ctx, dir); err == nil {
 		return nil, errors.Join(errors.New("another agent serves this machine's desk"), conn.Close())
 	}
-	path := filepath.Join(dir, socketFile)
+	path := Socket(dir)
 	if err := os.RemoveAll(path); err != nil {
 		return nil, err
 	}
@@ -52,7 +55,7 @@ func Listen(ctx context.Context, dir, desks string) (net.Listener, error) {
 }
 
 func dial(ctx context.Context, dir string) (conn net.Conn, err error) {
-	err = api.AtSocket(filepath.Join(dir, socketFile), func(name string) (err error) {
+	err = api.AtSocket(Socket(dir), func(name string) (err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", name)
 		return err
 	})
