@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -136,7 +137,7 @@ func TestApprovalsFromBeforeTheSwitchStillCount(t *testing.T) {
 	w.expect("waiting")
 }
 
-func TestALowerQuorumAsksNobodyToApproveAgain(t *testing.T) {
+func TestALowerQuorumAsksEachApproverAgain(t *testing.T) {
 	w := withApprovals(t, 9, 6)
 	dark := w.mesh.Clone()
 	id := w.propose(9, dark, w.add("waiting"))
@@ -148,9 +149,48 @@ func TestALowerQuorumAsksNobodyToApproveAgain(t *testing.T) {
 	}
 	w.stalled = false
 	w.seal()
-	w.expectSigned(id, 5)
+	w.agents(5, 6, 7, 8, 9)
+	w.expect("-waiting")
+	w.expectSigned(id, 0)
+	w.approve(w.mesh, id, 5, 6, 7, 8)
+	w.agents(5, 6, 7, 8, 9)
+	w.expect("-waiting")
+	w.expectSigned(id, 4)
+	w.approve(w.mesh, id, 9)
 	w.agents(5, 6, 7, 8, 9)
 	w.expect("waiting")
+}
+
+func TestNoOtherCommandDecidesARefusedGrantOnceTheQuorumFalls(t *testing.T) {
+	w := withApprovals(t, 5, 4)
+	id := w.propose(1, w.mesh, w.add("refused"))
+	w.approve(w.mesh, id, 2, 3)
+	w.reject(id, 4, 5)
+	w.vouches = true
+	w.land(roster.Change{Quorum: new(3)}, 4, 5, 2, 3)
+	w.land(w.add("other"), 1, 2, 3)
+	w.agents(1, 2, 3)
+	if w.expect("other", "-refused"); w.item(id).Decided {
+		t.Errorf("three approvals of four have decided it\n%s", w)
+	}
+}
+
+func TestApprovingAllLeavesOutWhatOnlyAKeyThatIsBeingRetiredBacks(t *testing.T) {
+	w := withApprovals(t, 5, 0)
+	thiefs, seconded := w.propose(3, w.mesh, w.add("thiefs")), w.propose(3, w.mesh, w.add("seconded"))
+	w.approve(w.mesh, seconded, 4)
+	removal := w.propose(3, w.mesh, w.remove("clinic-1-device-1"))
+	retirement := w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}})
+	leftOut := func() []string {
+		_, exceptions := w.begin(2, w.mesh).Routine()
+		return lists.Map(exceptions, func(e signer.Exception) string { return e.ID })
+	}
+	if got := leftOut(); !slices.Equal(got, []string{thiefs, removal}) {
+		t.Errorf("it leaves out %v, want %s and %s", got, thiefs, removal)
+	}
+	if w.reject(retirement, 2); len(leftOut()) > 0 {
+		t.Errorf("after the owner has rejected the retirement, it leaves out %v", leftOut())
+	}
 }
 
 // Admin6 approved long ago, and is away. Admin1 has voted for the change ahead, so only four of those present can deny it.

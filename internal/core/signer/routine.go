@@ -40,6 +40,7 @@ func (i Item) Urgent(l *chain.Ledger) bool {
 func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []Exception) {
 	sit := s.Survey()
 	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, lists.Filter(sit.Waiting, asked)), s.approvedItems()
+	retirements := lists.Filter(sit.Waiting, func(item Item) bool { return len(item.Change().DropAdmins) > 0 && (!item.Rejected || item.Settled()) })
 	for _, item := range sit.Waiting {
 		if !asked(item) {
 			if item.competes() && !item.Approved && !item.Settled() {
@@ -50,7 +51,7 @@ func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []E
 		if item.Stage == Saved || item.Rejected && item.Order == nil {
 			continue
 		}
-		e := Exception{Item: item, Why: s.suspect(item, sit)}
+		e := Exception{Item: item, Why: s.suspect(item, sit.Convicted, retirements)}
 		if e.Why == "" && item.Rejected {
 			e.Why, e.Open = "you have rejected that removal, and it still waits", s.proposedSinceRejection(item)
 		}
@@ -79,15 +80,18 @@ func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []E
 }
 
 // suspect says what is wrong with the backing of an item, if anything is.
-func (s *Session) suspect(item Item, sit Situation) string {
+func (s *Session) suspect(item Item, convicted []string, retirements []Item) string {
 	c, signers := item.Change(), slices.Concat(item.Signed, item.Earlier)
 	open := item.Order != nil && !item.Order.Complete
 	if open && c.OnlyRemoves() {
 		signers = append(signers, item.Order.Signed...)
 	}
+	trusted := lists.Without(signers, convicted)
 	switch {
-	case len(signers) > 0 && len(lists.Without(signers, sit.Convicted)) == 0 && !item.Ordered():
+	case len(signers) > 0 && len(trusted) == 0 && !item.Ordered():
 		return "only a convicted admin has signed it"
+	case len(trusted) > 0 && !item.Settled() && !item.Approved && len(lists.Without(trusted, s.retiring(retirements, item))) == 0:
+		return "only " + list(slices.Compact(slices.Sorted(slices.Values(trusted)))) + " signed it, whose key is being retired"
 	case s.orphaned(s.held[item.id]):
 		return "only admins who have retired have signed it"
 	case c.Warrant != nil && !item.Settled():
@@ -100,6 +104,16 @@ func (s *Session) suspect(item Item, sit Situation) string {
 		return "a quorum may have rejected it before the admins changed"
 	}
 	return ""
+}
+
+// retiring names the admins whom some items would retire, apart from one of those. A key that may be stolen backs nothing in bulk.
+func (s *Session) retiring(retirements []Item, except Item) (names []string) {
+	for _, item := range retirements {
+		if item.id != except.id {
+			names = append(names, adminNames(s.Head.Roster.Authority(), item.Change().DropAdmins)...)
+		}
+	}
+	return names
 }
 
 // unheardOf reports whether a key is no device's, and is not about to be.
