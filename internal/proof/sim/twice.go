@@ -37,7 +37,11 @@ func (o *oracle) unorderable(first, second saving) string {
 // passedUnawares reports whether the entry that took a saved change's place owes that to a double-signer: it is a rival
 // in the same term, or an opener that none of the change's honest voters signed, or that has a false denial of it.
 func (o *oracle) passedUnawares(s saving) bool {
-	passer := o.chain[slices.IndexFunc(o.chain, func(e *entry) bool { return !safety.Above(s.in.Header.Slot, e.Header.Slot) })]
+	i := slices.IndexFunc(o.chain, func(e *entry) bool { return !safety.Above(s.in.Header.Slot, e.Header.Slot) })
+	if i < 0 {
+		return false
+	}
+	passer := o.chain[i]
 	if passer.Header.Slot.Term == s.in.Header.Slot.Term {
 		return true
 	}
