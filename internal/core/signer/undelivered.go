@@ -38,6 +38,9 @@ func (s *Session) UndeliveredItems() []Item {
 	})
 }
 
+// OwesApproval reports whether any signing would also sign an approval that the owner has given an item before.
+func (s *Session) OwesApproval(item Item) bool { return s.rules.OwesApproval(item.id) }
+
 // Behind reports whether this admin has seen a newer accepted entry than the device holds.
 func (s *Session) Behind() bool { return s.rules.Behind() }
 

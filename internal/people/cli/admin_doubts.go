@@ -85,7 +85,7 @@ func (s *sitting) signPastDoubts(ctx context.Context, d decision) (signer.Result
 		s.callRoll(ctx)
 	}
 	result, first, err := s.signInTime(ctx, d, signer.Options{})
-	if err != nil || called || len(s.view.Doubts()) == 0 {
+	if err != nil || called || d.refused(s.view, result.Held) || len(s.view.Doubts()) == 0 {
 		return result, first, err
 	}
 	if s.refresh(ctx) != nil || !s.callRoll(ctx) { // the device holds this round's withdrawals only now

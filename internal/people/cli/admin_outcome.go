@@ -36,7 +36,7 @@ func advised(held error) error {
 
 func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
 	held = advised(held)
-	if held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
+	if d.refused(s.view, held) {
 		return held
 	}
 	waiting, told := s.view.Survey().Waiting, false

@@ -57,6 +57,8 @@ func (s *sitting) show(d decision) {
 	}
 	for _, item := range waiting {
 		switch {
+		case !decided[item.Hash()] && s.view.OwesApproval(item):
+			writeLine(out, "Also sign your earlier approval of %s: %s", item.ID, item.Summary)
 		case decided[item.Hash()] || !s.view.Owes(item):
 		case item.NeedsOnlyVotes() || item.Seating:
 			writeLine(out, "Also vote for %s, which a quorum has approved: %s", item.ID, item.Summary)

@@ -93,6 +93,12 @@ func (d decision) news() decision {
 	return d
 }
 
+// refused reports whether a round that something held back has left no signature on anything that the owner approved.
+func (d decision) refused(after *signer.Session, held error) bool {
+	counts := func(item signer.Item) bool { return after.Published(item) || !d.proposal && after.SignedItsOrder(item) }
+	return held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, counts)
+}
+
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
 	if d.say != nil {
 		if err := d.say(session); err != nil {
@@ -377,6 +383,9 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
 		s.askVouchers(ctx, session)
 		result, err = d.carryOut(session, o)
+		if err == nil && !d.proposal && !s.isAgent && d.refused(session, result.Held) {
+			return errUnpublished // the command fails, so nothing may go out now, or stay for an agent to sign
+		}
 		if err != nil || !d.proposal || session.Published(d.approve[0]) {
 			return err
 		}

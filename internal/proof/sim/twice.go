@@ -24,6 +24,8 @@ func (o *oracle) unorderable(first, second saving) string {
 	together := first.landed.position == second.landed.position
 	switch {
 	case !o.suspects():
+	case !together && o.chain[second.landed.position].Header.Slot.Term <= first.in.Header.Slot.Term:
+		return "the vouchers sealed a rival chain"
 	case !together && o.passedUnawares(first):
 		return "only a double-signer knew of both sides"
 	case together && o.savedAhead(second.change, first.change):

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+// An approver is the second of three admins, at a device where the first has proposed a change.
+type approver struct {
+	*testing.T
+	org     *chaintest.Org
+	device  ledgerService
+	keyFile string
+	change  roster.Change
+}
+
+func newApprover(t *testing.T) approver {
+	org, name := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: roster.LatestFormat, Devices: chaintest.Clinics(1, 3)}), chaintest.AdminName(1)
+	a := approver{t, org, ledgerService{Ledger: org.Ledger()}, filepath.Join(t.TempDir(), name), org.Change(roster.Change{Suffix: "wanted.internal"})}
+	a.vote(0, a.change)
+	a.must(adminkey.Write(a.keyFile, name, chaintest.Key(1, name)))
+	return a
+}
+
+func (a approver) must(err error) {
+	if a.Helper(); err != nil {
+		a.Fatal(err)
+	}
+}
+
+func (a approver) vote(admin int, c roster.Change) {
+	_, err := a.device.Add(chain.Bundle{Records: []chain.Record{a.org.Vote(chaintest.Child(a.org.Head, c).Entry, a.org.Admins[admin])}})
+	a.must(err)
+}
+
+// A soundService is a device that was never restored.
+type soundService struct{ ledgerService }
+
+func (soundService) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
+
+func (a approver) sit(at ledgerService) *sitting {
+	s, err := newApp(Env{Stdin: strings.NewReader("y\n"), Stdout: io.Discard, Stderr: io.Discard}).sit(a.Context(), soundService{at}, a.keyFile)
+	a.must(err)
+	return s
+}
+
+func (a approver) approve() error {
+	s := a.sit(a.device)
+	items, err := findItems(s.view.Survey().Waiting, []string{a.change.ID().Short()})
+	a.must(err)
+	return s.decide(a.Context(), decision{approve: items})
+}
+
+func TestAnApproveThatFailsLeavesNothingForAnAgentToSign(t *testing.T) {
+	a := newApprover(t)
+	a.org.Fill(1, 0)
+	_, _, err := a.sit(ledgerService{Ledger: a.org.Ledger()}).sign(t.Context(), decision{}, signer.Options{})
+	a.must(err)
+	if err := a.approve(); !errors.Is(err, signer.ErrBehind) {
+		t.Fatalf("at a device that is behind: %v", err)
+	}
+	if kept := a.sit(a.device).view.Record.Approved; len(kept) > 0 {
+		t.Errorf("the record keeps %+v", kept)
+	}
+}
+
+func TestAnApproveThatCountsInAFreezeDoesNotFail(t *testing.T) {
+	a := newApprover(t)
+	a.vote(2, a.org.Change(roster.Change{Suffix: "one.internal"}))
+	a.vote(2, a.org.Change(roster.Change{Suffix: "two.internal"}))
+	err := a.approve()
+	if _, sent := a.device.Approval(a.org.Admins[1].Public(), a.change.ID()); !a.device.Frozen() || !sent || err != nil {
+		t.Errorf("frozen: %v; the approval went out: %v; the command says: %v", a.device.Frozen(), sent, err)
+	}
+}
