@@ -22,7 +22,7 @@ func FuzzReadFrame(f *testing.F) {
 				again = append(binary.BigEndian.AppendUint16(again, uint16(len(frame))), frame...)
 			}
 		})
-		if !bytes.HasPrefix(stream, again) {
+		if mayHoldOversized := len(stream) > packet.MaxSize; !mayHoldOversized && !bytes.HasPrefix(stream, again) {
 			t.Fatalf("it read %x", again)
 		}
 	})

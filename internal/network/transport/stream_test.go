@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -91,4 +92,24 @@ func TestFramesComeOutAsTheyWentInHoweverTheyAreCut(t *testing.T) {
 			t.Fatalf("got %v, and %v is left", got, held)
 		}
 	})
+}
+
+func TestAStreamWritesNoOversizedPacket(t *testing.T) {
+	s, small := &stream{window: newWindow()}, slices.Repeat([]byte{tunnelData}, 100)
+	s.send([][]byte{slices.Repeat([]byte{tunnelData}, 1<<16)})
+	s.send([][]byte{slices.Repeat([]byte{tunnelData}, packet.MaxSize+1), small})
+	if written := s.next(nil); !slices.Equal(written, append([]byte{0, 100}, small...)) {
+		t.Errorf("it wrote %d bytes", len(written))
+	}
+}
+
+func TestAnOversizedFrameDoesNotEndTheStream(t *testing.T) {
+	var data, got []byte
+	for i, size := range []int{100, packet.MaxSize + 1, 100} {
+		data = append(binary.BigEndian.AppendUint16(data, uint16(size)), slices.Repeat([]byte{byte(i)}, size)...)
+	}
+	rest, ok := deliverFrames(data, func(run []byte, _ int) { got = append(got, run...) })
+	if want := append(make([]byte, 100), slices.Repeat([]byte{2}, 100)...); !ok || len(rest) > 0 || !slices.Equal(got, want) {
+		t.Errorf("the stream goes on: %t, with %d bytes delivered and %d left", ok, len(got), len(rest))
+	}
 }
