@@ -48,4 +48,21 @@ So the connection that the routes know keeps control traffic, and the one that c
 ## Not tried
 
 - Sending control traffic on both connections. Every question would be answered four times.
-- A second connection for every TCP caller, which would cover a transparent proxy. It would halve the callers that fit a hub's 2,048 places, and nobody has yet seen such a proxy delay an order.
+
+## Every connection, later
+
+At first only a dialler that went through `HTTPS_PROXY` had the window and the second connection. We reasoned that giving them to all would halve the callers that fit a hub's 2,048 places, and that nobody had seen an order wait elsewhere.
+[Testers then saw it](bugs/removal-waited-on-a-direct-tcp-connection.md) behind a hub's web server, and with no middlebox at all. Neither end can know what lies between them, so no dialler asks any more.
+
+| option | outcome |
+|---|---|
+| a hub with `--share-tcp` asks for both | Not built. It misses the direct connection, and a transparent proxy |
+| the window alone, everywhere | Not built. The first table shows that it takes 52 s after a collapse |
+| a second connection at every dial | Not built. It doubles the TLS handshakes at a thin or late hub, which are what already delays a site with only TCP |
+| **a second connection once the first has carried 24 KiB in 10 s** | Built. A caller that only checks and renews never has one |
+
+Three things go with that choice:
+
+- Until the second connection is open, or if it is refused, the first has at most 64 KiB on its way. Before, it had 2 s of the old rate.
+- A second connection gives its place up once it has joined, so a hub still takes 2,048 callers.
+- An ack for every 6 KiB would be thousands a second on a fast link. So a second connection sends at most 256 for each window.

@@ -8,5 +8,5 @@
 - **Cost.** By arithmetic, tallies of up to 2% of the data, and a few round trips for a transfer to reach full speed. On a fast link and three busy cores, the tester measured 90 Mbit/s up for 260, and 190 down for 420. An earlier release drops the first tally, and gets no other.
 - **What that left.** During that upload, 16 to 97% of each 10 s of a video now arrived, where the first fix gave at most 14%, and no fix all of it. The sender cannot tell stalled tallies from a stalled download, and the late removal was the worse bug. Also, when a link fell from 50 Mbit/s to 128 kbit/s under load, a removal took up to 43 s behind what the proxy already held.
 - **The second fix.** Tunnels now have [a connection of their own](../proxies.md), which mends both.
-- **Not covered.** Only a connection through `HTTPS_PROXY` has tallies and a second connection, since tallies would slow a direct one whose way back is congested. A transparent proxy may buffer as much, which nobody has tried.
+- **Not covered.** Only a connection through `HTTPS_PROXY` has tallies and a second connection, since tallies would slow a direct one whose way back is congested. A transparent proxy may buffer as much, which nobody had tried. [Every connection has both now](removal-waited-on-a-direct-tcp-connection.md).
 - **Test.** `TestAnOrderDoesNotWaitBehindWhatAProxyHasBuffered` in `internal/network/transport`.

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/rand"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -13,15 +12,15 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// A proxy holds what the link beyond it cannot carry, and nothing overtakes that on the same connection. So a stream
-// through a proxy keeps only orders, checks and leases, and gives the rest to a bulk connection. The routes never see that one.
+// A proxy, a web server or the sender's kernel holds what a link cannot carry, and nothing overtakes that on the same connection. So
+// a stream that has once been busy keeps only orders, checks and leases, and gives the rest to a bulk connection. The routes never see that one.
 //
 //	on the stream:           dialler: offer    listener: offer
 //	on the bulk connection:  dialler: join     listener: join
 //	on the stream:                             listener: leave, once that connection has ended
 //
 // Each of those frames bears a token that names one bulk connection. While it has none, the stream carries everything,
-// as it always does to release 66a9f5b0. journal/proxies.md has the designs that lost.
+// within a small window. journal/proxies.md has the designs that lost.
 
 // A token is a secret between a stream's two ends.
 type token [16]byte
@@ -31,12 +30,32 @@ const (
 	keepOpenEvery = timing.StreamIdle / 3
 	// A bulk connection is dialled again after firstRedial, and ever later while that fails.
 	firstRedial, lastRedial = 250 * time.Millisecond, 30 * time.Second
+	// A stream is busy once it has carried busyBytes within busyWithin. Checks and leases never make that many.
+	busyBytes, busyWithin = leastWindow, 10 * time.Second
 )
 
-func isProxied(conn net.Conn) bool {
-	c, dialled := conn.(interface{ Proxied() bool })
-	return dialled && c.Proxied()
+// A watch waits for a stream to become busy. Most never do, and so cost a hub one handshake and one connection.
+type watch struct {
+	since time.Time
+	bytes int
+	// onBusy may be nil. It is called once, and must not block.
+	onBusy func()
 }
+
+func (w *watch) note(now time.Time, bytes int) {
+	if w.onBusy == nil {
+		return
+	}
+	if now.Sub(w.since) > busyWithin {
+		w.since, w.bytes = now, 0
+	}
+	if w.bytes += bytes; w.bytes >= busyBytes {
+		w.onBusy()
+		w.onBusy = nil
+	}
+}
+
+func (s *stream) isBulk() bool { return s.owner.Load() != nil }
 
 // route sends packets of one lane by the connection that is meant for them.
 func (s *stream) route(packets [][]byte) {
@@ -102,7 +121,7 @@ type offer struct {
 	leave context.CancelFunc
 }
 
-// keepBulk is the dialler's part. It keeps a bulk connection open for as long as the stream lasts.
+// keepBulk is the dialler's part. From when the stream is busy, it keeps a bulk connection open for as long as the stream lasts.
 func (m *Mux) keepBulk(s *stream, d route.Dial) {
 	var latest atomic.Pointer[offer]
 	s.onToken = func(kind byte, t token) {
@@ -115,7 +134,7 @@ func (m *Mux) keepBulk(s *stream, d route.Dial) {
 		}
 	}
 	d.Within = timing.Dial
-	m.workers.Go(func() {
+	keep := func() {
 		for pause := firstRedial; s.ctx.Err() == nil; pause = min(2*pause, lastRedial) {
 			ctx, leave := context.WithCancel(s.ctx)
 			o := &offer{taken: make(chan struct{}, 1), leave: leave}
@@ -127,7 +146,10 @@ func (m *Mux) keepBulk(s *stream, d route.Dial) {
 			leave()
 			_ = wait.For(s.ctx, pause) // the loop sees why it ended early
 		}
-	})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watch.onBusy = func() { m.workers.Go(keep) }
 }
 
 // serveOffer runs one bulk connection to its end, and reports whether the listener took it.
@@ -155,7 +177,8 @@ func (m *Mux) serveOffer(ctx context.Context, s *stream, d route.Dial, o *offer)
 }
 
 // answerTokens is the listener's part. A stream has one offer open at most, and each is joined once.
-func (all *streams) answerTokens(s *stream) {
+// A bulk connection gives up its place, since each stream has only one. So a connection that has made an offer may not join.
+func (all *streams) answerTokens(s *stream, p *place) {
 	var offered atomic.Pointer[token]
 	replace := func(t *token) {
 		if old := offered.Swap(t); old != nil {
@@ -173,19 +196,23 @@ func (all *streams) answerTokens(s *stream) {
 			s.say(kind, t)
 		case packet.FirstJoin:
 			s.onToken = nil
-			all.join(s, t)
+			if offered.Load() == nil && all.join(s, t) {
+				all.accepted.free(p)
+			} else {
+				s.end()
+			}
 		}
 	}
 }
 
-func (all *streams) join(bulk *stream, t token) {
+func (all *streams) join(bulk *stream, t token) bool {
 	owner := all.offered.get(t)
 	if owner == nil || !all.offered.CompareAndDelete(t, owner) {
-		bulk.end()
-		return
+		return false
 	}
 	bulk.owner.Store(owner)
 	bulk.say(packet.FirstJoin, t)
 	owner.adopt(bulk)
-	context.AfterFunc(bulk.ctx, func() { owner.say(packet.FirstLeave, t) }) // the proxy would first pass on all that it holds
+	context.AfterFunc(bulk.ctx, func() { owner.say(packet.FirstLeave, t) }) // a proxy would first pass on all that it holds
+	return true
 }

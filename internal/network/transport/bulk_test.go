@@ -21,7 +21,7 @@ import (
 	"qmesh/internal/proof/lab/wan"
 )
 
-// A proxy takes all that it is given. Beyond it is one link, which carries each connection's bytes at its rate.
+// A proxy takes all that it is given, and neither end knows that it is there. Beyond it is one link, which carries each connection's bytes at its rate.
 type proxy struct {
 	transport.Network
 	ctx  context.Context
@@ -33,10 +33,6 @@ type proxy struct {
 	open  []net.Conn
 	dials int
 }
-
-type proxiedConn struct{ net.Conn }
-
-func (proxiedConn) Proxied() bool { return true }
 
 func (p *proxy) DialTCP(ctx context.Context, to directory.Target) (net.Conn, error) {
 	if most := p.most.Load(); most > 0 && int64(len(p.connections())) >= most {
@@ -52,7 +48,7 @@ func (p *proxy) DialTCP(ctx context.Context, to directory.Target) (net.Conn, err
 	p.open, p.dials = append(p.open, own), p.dials+1
 	go p.pass(own, far, own)
 	go p.pass(far, own, own)
-	return proxiedConn{near}, nil
+	return near, nil
 }
 
 func (p *proxy) pass(from, to, own net.Conn) {
@@ -124,9 +120,39 @@ func (m *mesh) sendVideo(from, to *device) (arrived *atomic.Int64) {
 		}
 		return nil
 	})
-	frame := slices.Repeat([][]byte{bytes.Repeat([]byte{4}, 1000)}, 30)
-	m.every(50*time.Millisecond, func() { from.SendTunnel(packet.Remote{Key: to.key}, 0, frame...) })
+	m.every(50*time.Millisecond, func() { m.sendFrame(from, to) })
 	return arrived
+}
+
+// sendFrame sends 30 kB through a tunnel.
+func (m *mesh) sendFrame(from, to *device) {
+	from.SendTunnel(packet.Remote{Key: to.key}, 0, slices.Repeat([][]byte{bytes.Repeat([]byte{4}, 1000)}, 30)...)
+}
+
+func TestAStreamThatCarriesLittleHasNoSecondConnection(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		m, hub, d, p := behindAProxy(t, 0)
+		m.every(time.Second, func() { hub.Send(d.key, packet.Urgent, make([]byte, 500)) })
+		if time.Sleep(5 * time.Minute); p.dialled() != 1 {
+			t.Errorf("it dialled %d times", p.dialled())
+		}
+	})
+}
+
+func TestAnOrderWaitsLittleWhereASecondConnectionIsRefused(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		m, hub, d, p := behindAProxy(t, 1)
+		var order atomic.Bool
+		d.Handle(packet.Urgent, func(_ wire.Key, body []byte) { order.Store(order.Load() || len(body) == 500) })
+		m.sendVideo(hub, d)
+		time.Sleep(10 * time.Second)
+		p.kbit.Store(64)
+		time.Sleep(time.Second)
+		hub.Send(d.key, packet.Urgent, make([]byte, 500))
+		if time.Sleep(10 * time.Second); !order.Load() {
+			t.Error("the order still waits behind the video")
+		}
+	})
 }
 
 func TestNoOrderOrLeaseWaitsInAProxyWhenItsLinkCollapses(t *testing.T) {
@@ -185,6 +211,7 @@ func TestEitherConnectionThroughAProxyIsDialledAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t *testing.T) {
 				m, hub, d, p := behindAProxy(t, 0)
+				m.sendFrame(hub, d)
 				m.untilOpen(p, 2)
 				old := p.connections()
 				old[cut].Close()
@@ -202,7 +229,8 @@ func TestEitherConnectionThroughAProxyIsDialledAgain(t *testing.T) {
 
 func TestNeitherConnectionThroughAProxyEndsWhileOnlyTheOtherIsUsed(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		m, _, _, p := behindAProxy(t, 0)
+		m, hub, d, p := behindAProxy(t, 0)
+		m.sendFrame(d, hub)
 		m.untilOpen(p, 2)
 		before := p.dialled()
 		if time.Sleep(5 * timing.StreamIdle); p.dialled() != before {

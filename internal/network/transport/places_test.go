@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net/netip"
 	"slices"
 	"testing"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/network/packet"
 )
 
 func from(host int) *place {
@@ -49,5 +51,25 @@ func TestStrangersCannotKeepAMemberFromATCPPlace(t *testing.T) {
 	}
 	if all.take(from(1), func(*place) claim { return needed }) {
 		t.Error("a member lost its place")
+	}
+}
+
+func TestABulkConnectionTakesNoPlaceAndHasNoneOfItsOwn(t *testing.T) {
+	var all streams
+	accept := func() *stream {
+		s, p := new(stream), from(1)
+		s.ctx, s.end = context.WithCancel(t.Context())
+		all.accepted.take(p, nil)
+		all.answerTokens(s, p)
+		return s
+	}
+	owner, bulk, offerer := accept(), accept(), accept()
+	owner.onToken(packet.FirstOffer, token{1})
+	offerer.onToken(packet.FirstOffer, token{2})
+	if offerer.onToken(packet.FirstJoin, token{1}); offerer.ctx.Err() == nil {
+		t.Error("a connection that has made an offer was let join")
+	}
+	if bulk.onToken(packet.FirstJoin, token{1}); !bulk.isBulk() || len(all.accepted.held) != 2 {
+		t.Errorf("it has joined: %t, and %d places are held", bulk.isBulk(), len(all.accepted.held))
 	}
 }

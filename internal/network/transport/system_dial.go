@@ -51,11 +51,7 @@ type dialledConn struct {
 	address string
 	port    dialPort
 	heard   atomic.Bool
-	proxied bool
 }
-
-// Proxied reports whether it leads through a proxy.
-func (c *dialledConn) Proxied() bool { return c.proxied }
 
 func (c *dialledConn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)

@@ -218,9 +218,6 @@ func dialThrough(ctx context.Context, proxy *url.URL, target string, addr netip.
 		conn.Close()
 		return nil, err
 	}
-	if c, dialled := conn.(*dialledConn); dialled {
-		c.proxied = true
-	}
 	return conn, nil
 }
 

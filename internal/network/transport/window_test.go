@@ -42,6 +42,8 @@ func perTick(kbit int) int { return kbit * 125 / int(time.Second/proxyTick) }
 
 func openProxiedLink(t *testing.T, kbit int, delay time.Duration, upload bool) proxiedLink {
 	sender, receiver := &stream{window: newWindow()}, &stream{window: newWindow()}
+	sender.owner.Store(new(stream)) // they are the ends of a bulk connection
+	receiver.owner.Store(new(stream))
 	map[bool]*stream{true: sender, false: receiver}[upload].openWindow()
 	way := func(from, to *stream) *proxiedWay {
 		return &proxiedWay{from: from, to: to, perTick: perTick(kbit), inFlight: make([][]byte, delay/proxyTick)}
@@ -108,7 +110,8 @@ func TestStalledAcksDoNotHoldBackAProxiedDownload(t *testing.T) {
 	})
 }
 
-func TestADirectConnectionHasNoAcksAndNoWindow(t *testing.T) {
+// Release 9ee9c0cb sends none on a direct connection.
+func TestACallerThatSendsNoAckGetsNoneAndHasNoWindow(t *testing.T) {
 	s, data := &stream{window: newWindow()}, slices.Repeat([]byte{tunnelData}, 998)
 	written := 0
 	for range 1000 {
