@@ -1,7 +1,7 @@
 package load
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"qmesh/internal/network/overlay/datagram"
@@ -11,7 +11,7 @@ import (
 const (
 	// A hub judges its uplink by the checks of each GaugeFor. While it is congested or its queue is long, it makes at least polls of them.
 	GaugeFor, polls = time.Second, 16
-	// The queue is full if even the quickest of those took queueDelay longer than the quickest ever.
+	// The queue is full if it holds those up by queueDelay.
 	queueDelay = 150 * time.Millisecond
 	// Without such polls, congestion begins once leastLost checks are lost. A few callers cannot keep an uplink full by retrying.
 	leastLost = 32
@@ -45,21 +45,38 @@ type gauge struct {
 	polling bool
 	// stalled adds up how late the hub's own timers were in the interval. Past timing.Stall, that explains late answers too.
 	stalled time.Duration
-	// leastRTT is the quickest ever.
-	leastRTT time.Duration
+	// excesses say how much longer than at their own quickest the interval's peers took, of those whose distance is known.
+	excesses []time.Duration
+	// leastRTT is of all peers.
+	leastRTT least
 }
 
 // asked reports whether the check begins an interval.
 func (g *gauge) asked(now time.Duration) bool {
 	if g.asks++; g.asks == 1 {
-		g.endAt, g.answers, g.quickest, g.stalled = now+GaugeFor, 0, timing.AnswerWithin, 0
+		g.endAt, g.answers, g.quickest, g.stalled, g.excesses = now+GaugeFor, 0, timing.AnswerWithin, 0, nil
 	}
 	return g.asks == 1
 }
 
 func (g *gauge) answered(took time.Duration) {
 	g.answers, g.quickest = g.answers+1, min(g.quickest, took)
-	g.leastRTT = min(took, cmp.Or(g.leastRTT, took))
+	g.leastRTT.note(took)
+}
+
+func (g *gauge) noteExcess(excess time.Duration) {
+	i, _ := slices.BinarySearch(g.excesses, excess)
+	g.excesses = slices.Insert(g.excesses, i, excess)
+}
+
+// queue is the longest that the hub's own queue can be. That holds up every answer, so the quickest of them bounds it,
+// and so does each peer whose distance is known. The middle one of those counts, since a peer may have feigned its distance.
+func (g *gauge) queue() time.Duration {
+	longest := g.quickest - g.leastRTT.value()
+	if len(g.excesses) == 0 {
+		return longest
+	}
+	return min(longest, g.excesses[len(g.excesses)/2])
 }
 
 // full asks for both signs, since a partition only loses checks, and an upload at the hub's site only delays them.
@@ -75,12 +92,12 @@ func (g *gauge) nearlyFull() bool { return g.queued() && g.losesSome() }
 func (g *gauge) losesSome() bool { return 8*(g.asks-g.answers) >= g.asks }
 
 func (g *gauge) queued() bool {
-	return g.stalled <= timing.Stall && g.answers > 0 && g.quickest > g.leastRTT+queueDelay
+	return g.stalled <= timing.Stall && g.answers > 0 && g.queue() > queueDelay
 }
 
 // late reports whether the hub keeps its callers waiting, whatever it is short of.
 func (g *gauge) late() bool {
-	return g.stalled > timing.Stall || g.answers > 0 && g.quickest > g.leastRTT+queueDelay
+	return g.stalled > timing.Stall || g.queued()
 }
 
-func (g *gauge) empty() bool { return g.answers > 0 && g.quickest < g.leastRTT+queueDelay/8 }
+func (g *gauge) empty() bool { return g.answers > 0 && g.queue() < queueDelay/8 }

@@ -18,6 +18,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/column"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -37,6 +38,7 @@ type Uplink struct {
 
 	congestion congestion
 	gauge      gauge
+	distances  distances
 	window     window
 	ration     ration
 	// full is set if the level is the uplink's doing. Otherwise the hub is only late.
@@ -49,7 +51,10 @@ type Uplink struct {
 
 // NewUplink returns one that has no limit yet.
 func NewUplink(ev *event.Context, table *peers.Table, list *hubs.List, review *place.Review, callers *Callers) *Uplink {
-	return &Uplink{ev: ev, peers: table, hubs: list, review: review, callers: callers, orderAt: event.LongAgo}
+	return &Uplink{
+		ev: ev, peers: table, hubs: list, review: review, callers: callers, orderAt: event.LongAgo,
+		gauge: gauge{leastRTT: unmeasured}, distances: distances{least: column.New(&table.Slots, unmeasured)},
+	}
 }
 
 // Level is the hub's congestion.
@@ -77,17 +82,46 @@ func (u *Uplink) Relaying(bytes int) {
 	}
 }
 
-// Asked counts a check.
-func (u *Uplink) Asked(to wire.Key) {
-	if u.hubs.HasSelf() && !u.ev.Near(to) && u.gauge.asked(u.ev.Now) {
+// Asked counts a check, unless its loss would say nothing of the uplink.
+func (u *Uplink) Asked(to *peers.Peer) {
+	if !u.hubs.HasSelf() || u.ev.Near(to.Key) || u.hasGone(to) {
+		return
+	}
+	if u.gauge.asked(u.ev.Now) {
 		u.ev.Wake(u.gauge.endAt)
+	}
+	if couldBeJudgedFull := u.gauge.asks == leastLost/2; couldBeJudgedFull && !u.gauge.polling {
+		u.askWitnesses()
+	}
+}
+
+// hasGone reports whether a peer is barred, or has been given up on and has sent no check since.
+func (u *Uplink) hasGone(p *peers.Peer) bool {
+	return u.ev.View.IsBarred(p.Key) || p.Silent() && p.LastSign() < p.OwedSince()
+}
+
+// present lists the peers off site that should answer.
+func (u *Uplink) present() []*peers.Peer {
+	return lists.Filter(u.peers.All(), func(p *peers.Peer) bool { return u.peers.Calls(p) && !u.hasGone(p) })
+}
+
+func (u *Uplink) askWitnesses() {
+	for _, p := range u.distances.nearest(u.present()) {
+		p.AskBy(u.ev.Now)
+		u.ev.Wake(u.ev.Now)
 	}
 }
 
 // Answered counts an answer.
-func (u *Uplink) Answered(from wire.Key, took time.Duration) {
-	if !u.ev.Near(from) {
-		u.gauge.answered(took)
+func (u *Uplink) Answered(from *peers.Peer, took time.Duration) {
+	if u.ev.Near(from.Key) {
+		return
+	}
+	if u.gauge.answered(took); u.isIdle() {
+		return
+	}
+	if excess, known := u.distances.answered(from, took); known {
+		u.gauge.noteExcess(excess)
 	}
 }
 
@@ -108,7 +142,7 @@ func (u *Uplink) Tend() {
 	if u.Level() == 0 && u.peers.Swamped() && g.late() { // at once, since callers give a hub up within a second
 		u.setLevel(1)
 	}
-	if idle := g.asks == 0 && u.Level() == 0 && u.Ration() == 0; idle || !u.ev.Due(g.endAt) {
+	if u.isIdle() || !u.ev.Due(g.endAt) {
 		return
 	}
 	limited := u.isThin()
@@ -120,12 +154,20 @@ func (u *Uplink) Tend() {
 		u.tellEased()
 	}
 	g.polling = u.Level() > 0 || u.Ration() > 0 || g.queued() && u.couldBeFull()
-	g.asks, g.answers, g.endAt = 0, 0, now+GaugeFor
+	u.distances.endInterval(now, g.empty())
+	if calm := u.Level() == 0 && u.Ration() == 0 && !g.losesSome(); calm {
+		g.leastRTT.age(now, g.quickest)
+	}
+	g.asks, g.answers, g.excesses, g.endAt = 0, 0, nil, now+GaugeFor
 	if g.polling {
+		u.askWitnesses()
 		u.poll(polls)
 		u.ev.Wake(g.endAt)
 	}
 }
+
+// isIdle reports whether no interval is being measured.
+func (u *Uplink) isIdle() bool { return u.gauge.asks == 0 && u.Level() == 0 && u.Ration() == 0 }
 
 // judge sets the level by an interval.
 func (u *Uplink) judge(g *gauge) {
@@ -172,7 +214,7 @@ func (u *Uplink) leastBudget() int {
 
 // poll checks the callers that have waited longest, evenly over the next interval. That also tells them the level.
 func (u *Uplink) poll(count int) {
-	callers := lists.Filter(u.peers.All(), u.peers.Calls)
+	callers := u.present()
 	slices.SortStableFunc(callers, func(a, b *peers.Peer) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
 	for i, p := range callers[:min(len(callers), count)] {
 		at := u.ev.Now + GaugeFor*time.Duration(i)/time.Duration(count)
