@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 )
 
 const (
@@ -37,6 +36,8 @@ type comparison struct {
 	offer      offer
 	// bulk is open while the peer's summaries hold bulkItem.
 	bulk offer
+	// lacksBulk is set if the peer had missed a large removal when it last said what it holds.
+	lacksBulk bool
 	// A list that the peer was asked for has until drawnUntil to start coming. One that it draws itself has the uplink until drawsUntil.
 	drawnUntil, drawsUntil time.Duration
 	// piecesSent counts those of a checkpoint that the peer has been sent.
@@ -88,6 +89,7 @@ func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
 	s := settlement{ours: r.shown(l).digest, theirs: digest(payload), until: r.now.Boot + resettle}
 	l.heard = s.theirs
 	if s.ours == s.theirs {
+		l.lacksBulk = false
 		r.proveBars(l)
 	}
 	if r.rest(); s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
@@ -109,7 +111,7 @@ func (r *Replica) summary(l *link) summary {
 	if l == nil || l.member {
 		s.Items = r.shown(l).items
 	}
-	if l != nil && l.member && len(r.lists) > 0 {
+	if l != nil && l.member && r.mayLackList(l) {
 		s.Items = with(s.Items, bulkItem)
 	}
 	s.Follow = l != nil && l.following
@@ -155,7 +157,7 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		r.bill(from, costOfAnswer)
 	}
 	for _, m := range r.repairsFor(s) {
-		r.serve(from, r.formFor(l, s.Length, m), false)
+		r.serve(from, r.formFor(l, m), false)
 	}
 	return nil
 }
@@ -168,10 +170,7 @@ func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
 	if kept, is := h.repairs[id]; is {
 		return kept
 	}
-	var logged []chain.Order
-	if 0 < s.Length && s.Length < r.length() {
-		logged = r.ledger.LoggedOrders(s.Length)
-	}
+	logged := r.ordersMissedBy(s.Length)
 	for _, b := range r.urgentBeyond(s.Items, logged) {
 		if !s.Reply || among(s.Items, abridgedItem) { // it will ask for any list that it lacks
 			b = abridge(b)
@@ -179,7 +178,7 @@ func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
 		b = abridgeFor(b, s.Items)
 		messages = append(messages, newOutgoing(KindUrgent, b.EncodeUrgent(), &b))
 	}
-	if len(r.lists) > 0 && h.valid {
+	if long := len(r.lists) > 0 || slices.ContainsFunc(logged, isLong); long && h.valid {
 		if h.repairs == nil || len(h.repairs) == mostKept {
 			h.repairs = map[wire.Hash][]*outgoing{}
 		}
@@ -199,6 +198,7 @@ func (r *Replica) note(l *link, s summary) error {
 		r.v.repeatReports(l)
 	}
 	l.length, l.missing = s.Length, nil
+	r.noteMissed(l, s.Length)
 	r.stir(l)
 	for _, it := range s.Items {
 		if len(l.missing) < maxMissing && !held.has(it) && !slices.Contains([]item{abridgedItem, bulkItem, drawingItem}, it) {

@@ -21,8 +21,7 @@ type link struct {
 	following, followed bool
 	// deskUntil is when a follower that has brought news goes back to getting batches.
 	deskUntil time.Duration
-	// wholeUntil is when the peer may be sent packed messages again.
-	wholeUntil time.Duration
+	unread    unread
 	// list names the last long list that the peer was sent in an order.
 	list wire.Hash
 

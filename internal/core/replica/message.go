@@ -46,7 +46,7 @@ const (
 	KindInterest
 	// KindChallenge carries a challenge.Message. A release that does not know it loses nothing else.
 	KindChallenge
-	// KindUnread says that the sender could not read a packed message.
+	// KindUnread says that the sender could not read a packed message. It may carry the prefixes that were to blame.
 	KindUnread
 )
 

@@ -24,7 +24,7 @@ const (
 // abridgedItem, in a summary, asks for orders without their long lists.
 var abridgedItem = itemOf('n', wire.Hash{}, wire.Hash{})
 
-// bulkItem, in a summary, says that its sender has lately held a long list.
+// bulkItem, in a summary, says that its sender holds a long list that is new, or that the receiver may have missed.
 var bulkItem = itemOf('k', wire.Hash{}, wire.Hash{})
 
 // drawingItem, in a summary on the LAN, says that a long list is crossing the uplink to its sender.
@@ -117,9 +117,10 @@ func (r *Replica) mayPullList(l *link) bool {
 	return r.due(l.drawnUntil) && r.mayCrossUplink(l.peer, l.bulk)
 }
 
-// bringsList reports whether a pull would bring a long list over the uplink, in its entry or its order. It then takes its turn with the offers.
+// bringsList reports whether a pull would bring a long list over the uplink, in its entry, its order or a checkpoint. It then takes its turn with the offers.
 func (r *Replica) bringsList(l *link) bool {
-	return l.bulk.open && len(r.lists) == 0 && r.offSite(l)
+	byCheckpoint := l.length > r.length()+maxOutcomes
+	return l.bulk.open && (len(r.lists) == 0 || byCheckpoint) && r.offSite(l)
 }
 
 // offSite reports whether a link is known to leave this device's LAN.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -14,27 +15,30 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// From format 6 on, a message that removes many members goes packed: it names them by the first bits of their keys.
-// That only ever saves bytes. A reader whose membership differs says so on its link, and is then sent everything whole.
+// A message that removes many members goes packed: it names them by the first bits of their keys.
+// That only ever saves bytes. A reader whose membership differs says on its link which keys it could not tell, and is then sent those whole.
 // A packed datagram that it cannot read is as good as lost, and the repair is not packed.
 
 const (
-	packedFormat = 6
 	// maxBrief is the largest packed order that goes in datagrams. It holds about 500 keys.
 	maxBrief = 2400
-	// wholeFor is how long a peer that could not read a packed message is sent none.
-	wholeFor = 2 * listLinger
 )
 
 type packing struct {
-	// readsFrom is the least length of a log that is known to be in packedFormat, or 0. Whoever holds that much reads packed messages.
-	readsFrom uint64
-	// gone holds the lists of the entries that were lately accepted. Their keys are still members at the devices that lack those entries.
-	gone []keyList
+	// gone holds the lists of the entries that were lately accepted or asked for. Their keys are still members at the devices that lack those entries.
+	gone  []goneList
+	large chain.LargeRemovals
+}
+
+// A goneList holds the members that one entry removed, in order.
+type goneList struct {
+	position uint64
+	keys     []wire.Key
+	until    time.Duration
 }
 
 // dictionary finds keys among some members, and in some sorted lists.
-func dictionary(members *roster.Roster, gone []keyList) keypack.Dictionary {
+func dictionary(members *roster.Roster, gone []goneList) keypack.Dictionary {
 	return func(p keypack.Prefix) (wire.Key, bool) {
 		found := members.AppendKeysLike(make([]wire.Key, 0, 2), p.Least(), keypack.Bits)
 		for _, list := range gone {
@@ -54,16 +58,22 @@ func (r *Replica) dictionary() keypack.Dictionary { return dictionary(r.ledger.R
 
 // reviewPacking follows the entries that have just been accepted, if any.
 func (r *Replica) reviewPacking(accepted []*chain.Node) {
-	if r.readsFrom == 0 && r.ledger.Roster().Format() >= packedFormat {
-		r.readsFrom = r.length()
-	}
-	r.gone = slices.DeleteFunc(r.gone, func(list keyList) bool { return list.until <= r.now.Boot })
-	wasMember := func(key wire.Key) bool { gone, _ := r.ledger.Roster().Removed(key); return gone.Name != "" }
+	r.gone = slices.DeleteFunc(r.gone, func(list goneList) bool { return list.until <= r.now.Boot })
 	for _, n := range accepted[max(0, len(accepted)-maxOutcomes):] {
 		if len(n.Removes) >= keypack.LeastList {
-			r.gone = append(r.gone, keyList{keys: lists.Filter(n.Removes, wasMember), until: r.now.Boot + listLinger})
+			r.keepGone(n.Header.Position, n.Removes)
 		}
 	}
+}
+
+// keepGone keeps the keys that an entry removed in the dictionary for listLinger.
+func (r *Replica) keepGone(position uint64, keys []wire.Key) {
+	until := r.now.Boot + listLinger
+	if i := slices.IndexFunc(r.gone, func(list goneList) bool { return list.position == position }); i >= 0 {
+		r.gone[i].until = until
+		return
+	}
+	r.gone = append(r.gone, goneList{position, lists.Filter(keys, r.ledger.Roster().MayHaveBeenMember), until})
 }
 
 // packed returns a message in that form, or nil if it has nothing to pack.
@@ -132,15 +142,15 @@ func (r *Replica) receiveCut(from wire.Key, kind Kind, payload []byte) error {
 	}
 	keys := r.lists[m.List].keys
 	if keys == nil {
-		r.askForWhole(from, kind)
+		r.askForWhole(from, kind, nil)
 		return errUnknownList
 	}
 	return r.dispatch(from, kind, slices.Concat(m.Before, wire.Encode(keys), m.After))
 }
 
-// formFor returns the shortest form that a link's peer reads, if its log has some length. l may be nil.
-func (r *Replica) formFor(l *link, length uint64, m *outgoing) []byte {
-	if reads := r.readsFrom != 0 && length >= r.readsFrom; !reads || l == nil || r.now.Boot < l.wholeUntil {
+// formFor returns the shortest form that a link's peer reads. l may be nil.
+func (r *Replica) formFor(l *link, m *outgoing) []byte {
+	if l == nil || l.unread.all(r.now.Boot) {
 		return m.whole
 	}
 	if cut := m.without(l.list, r.lists[l.list].keys); cut != nil {
@@ -150,17 +160,22 @@ func (r *Replica) formFor(l *link, length uint64, m *outgoing) []byte {
 	if m.untried {
 		m.packed, m.untried = packed(m.whole, r.dictionary()), false
 	}
-	if m.packed == nil {
+	form := m.packed
+	if form != nil && l.unread.some(r.now.Boot) {
+		r.bill(l.peer, time.Duration(len(m.whole))*costOfByte)
+		form = packed(m.whole, l.unread.leaveOut(r.dictionary()))
+	}
+	if form == nil {
 		return m.whole
 	}
-	return m.packed
+	return form
 }
 
 // briefOf returns an urgent message packed for datagrams, or nil if that would not help. A long list that has had time to spread is only named.
 func briefOf(b chain.Bundle, members *roster.Roster, held keyLists) []byte {
 	tooMany := func(o chain.Order) bool { return len(o.Keys) > maxBrief/2 }
 	spread := func(o chain.Order) bool { return isLong(o) && held[listID(o.Keys)].spread }
-	if members.Format() < packedFormat || !removesMany(&b) || anyOrder(b, tooMany) || anyOrder(b, spread) {
+	if !removesMany(&b) || anyOrder(b, tooMany) || anyOrder(b, spread) {
 		return nil
 	}
 	if brief := packed(Frame(KindUrgent, b.EncodeUrgent()), dictionary(members, nil)); len(brief) <= maxBrief {
@@ -171,9 +186,9 @@ func briefOf(b chain.Bundle, members *roster.Roster, held keyLists) []byte {
 
 // receivePacked takes a message of some kind in that form.
 func (r *Replica) receivePacked(from wire.Key, kind Kind, payload []byte) error {
-	whole, err := keypack.Unpack(payload, r.dictionary(), MaxMessage)
+	whole, unknown, err := unpack(payload, r.dictionary())
 	if errors.Is(err, keypack.ErrUnknownKey) {
-		r.askForWhole(from, kind)
+		r.askForWhole(from, kind, unknown)
 		return fmt.Errorf("%w: %w", chain.ErrMissing, err)
 	} else if err != nil {
 		return err
@@ -181,8 +196,8 @@ func (r *Replica) receivePacked(from wire.Key, kind Kind, payload []byte) error 
 	return r.dispatch(from, kind, whole)
 }
 
-// askForWhole starts afresh each exchange that an unread message may have ended.
-func (r *Replica) askForWhole(from wire.Key, kind Kind) {
+// askForWhole starts afresh each exchange that an unread message may have ended. It asks for some keys whole, or with none for all.
+func (r *Replica) askForWhole(from wire.Key, kind Kind, unknown []keypack.Prefix) {
 	l := r.link(from)
 	if l == nil { // a datagram, whose order the feed should hold too
 		if l = r.link(r.feed); l == nil || kind != KindUrgent {
@@ -198,12 +213,6 @@ func (r *Replica) askForWhole(from wire.Key, kind Kind) {
 	}
 	l.offer, l.drawnUntil, l.unsure = offer{}, 0, true
 	r.stir(l)
-	r.send(l.peer, Frame(KindUnread, nil))
+	r.send(l.peer, Frame(KindUnread, wire.Encode(unknown)))
 	r.summarise(l, true)
-}
-
-func (r *Replica) receiveUnread(from wire.Key) {
-	if l := r.link(from); l != nil {
-		l.wholeUntil = r.now.Boot + wholeFor
-	}
 }

@@ -51,7 +51,7 @@ func TestALargeRemovalCostsADeviceLessThanHalfItsList(t *testing.T) {
 		m.decide(laptops[0], keys)
 		m.await("all accept the entry", time.Second, every((*device).atHead, append(gateways, laptops...)...))
 		m.run(time.Minute, nil)
-		if got := laptops[3].bytesReceived(); got < len(keys)*len(wire.Key{})/2 != (format == 6) {
+		if got := laptops[3].bytesReceived(); got >= len(keys)*len(wire.Key{})/2 {
 			t.Errorf("in format %d a laptop was sent %d bytes: %v", format, got, laptops[3].received)
 		}
 	}

@@ -206,6 +206,7 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 	if err := m.Holds.check(); err != nil {
 		return err
 	}
+	r.noteMissed(r.link(from), m.Holds.Length)
 	p := packer{budget: min(int(m.Budget), pullBudget)}
 	if m.Direct {
 		p.budget = min(p.budget, directBudget)
@@ -237,7 +238,7 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 	if out := newOutgoing(KindAnswer, wire.Encode(reply), &reply.Objects); m.Direct {
 		r.serve(from, out.whole, true)
 	} else {
-		r.serve(from, r.formFor(r.link(from), m.Holds.Length, out), false)
+		r.serve(from, r.formFor(r.link(from), out), false)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 	case KindPush | cutKind, KindAnswer | cutKind:
 		return r.receiveCut(from, kind.Unpacked(), payload)
 	case KindUnread:
-		r.receiveUnread(from)
+		r.receiveUnread(from, payload)
 		return nil
 	case KindVoucher:
 		r.stepAt = r.now.Boot

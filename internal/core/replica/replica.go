@@ -125,7 +125,6 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.savedAtSync = r.Saved()
 	r.refreshMembers()
 	r.reviewLists()
-	r.reviewPacking(nil)
 	r.reviewUntold()
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256

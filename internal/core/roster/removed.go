@@ -78,8 +78,19 @@ func readRemoved(record []byte) (gone Removed, serial uint64, whole bool) {
 
 // Removed finds a removed key.
 func (r *Roster) Removed(key wire.Key) (Removed, bool) {
+	gone, removed, _ := r.findRemoved(key)
+	return gone, removed
+}
+
+// MayHaveBeenMember reports whether a removed key was a member, or is no longer Remembered.
+func (r *Roster) MayHaveBeenMember(key wire.Key) bool {
+	gone, _, forgotten := r.findRemoved(key)
+	return forgotten || gone.Name != ""
+}
+
+func (r *Roster) findRemoved(key wire.Key) (_ Removed, removed, forgotten bool) {
 	if r.recent != nil && r.Has(key) { // which is quicker than a hash
-		return Removed{}, false
+		return Removed{}, false, false
 	}
 	f, alike := fingerprintOf(key), false
 	for c := r.sets[removedSet].Leaf(removedSchema.Place(f[:])); c.Next(); {
@@ -88,14 +99,14 @@ func (r *Roster) Removed(key wire.Key) (Removed, bool) {
 		}
 		gone, _, whole := readRemoved(c.Record)
 		if whole && gone.Key == key {
-			return gone, true
+			return gone, true, false
 		}
 		alike = alike || !whole
 	}
 	if alike && !r.Has(key) {
-		return Removed{Key: key, Name: r.recalled[key]}, true
+		return Removed{Key: key, Name: r.recalled[key]}, true, true
 	}
-	return Removed{}, false
+	return Removed{}, false, false
 }
 
 func (r *Roster) isRemoved(key wire.Key) bool {

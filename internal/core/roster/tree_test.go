@@ -146,6 +146,9 @@ func TestAKeyThatIsNoLongerRememberedNeverReturns(t *testing.T) {
 			t.Fatalf("device %d came back: %v", i, problems)
 		}
 	}
+	if !r.MayHaveBeenMember(numbered(0, "a").Key) || r.MayHaveBeenMember(later.Remove[len(later.Remove)-1]) {
+		t.Error("a forgotten member and a key that never was one are not told apart")
+	}
 	kept := map[wire.Key]bool{}
 	for gone := range r.AllRemoved() {
 		kept[gone.Key] = true

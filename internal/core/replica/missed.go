@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/core/chain"
+)
+
+// A device that has missed a large removal gets it as if it were new, however old it is: the order
+// comes first, its list is packed, and the devices of a site take turns to fetch it.
+
+// bulkyKeys is the most removed keys that all of a site's borders may fetch at once. Four whole copies take 4 s at 256 kbit/s.
+const bulkyKeys = 1024
+
+func isBulky(removals []chain.LargeRemoval) bool {
+	keys := 0
+	for _, large := range removals {
+		keys += len(large.Order.Keys)
+	}
+	return keys > bulkyKeys
+}
+
+// missedBy returns the large removals that a log of some length lacks. A device with no log needs no order.
+func (r *Replica) missedBy(length uint64) []chain.LargeRemoval {
+	if length == 0 {
+		return nil
+	}
+	return r.large.From(r.ledger, length)
+}
+
+// noteMissed follows a peer's word on the length of its log, and makes ready to pack what it lacks. l may be nil.
+func (r *Replica) noteMissed(l *link, length uint64) {
+	if l == nil || !l.member {
+		return
+	}
+	missed := r.missedBy(length)
+	l.lacksBulk = isBulky(missed)
+	for _, large := range missed {
+		r.keepGone(large.Position, large.Order.Keys)
+	}
+}
+
+// mayLackList reports whether a pull could bring a link's peer a long list. Until a hub's caller has spoken, it may lack any.
+func (r *Replica) mayLackList(l *link) bool {
+	if len(r.lists) > 0 || l.lacksBulk {
+		return true
+	}
+	if l.summarised || !r.offSite(l) || !slices.Contains(r.v.around.Hubs, r.self) {
+		return false
+	}
+	return r.ledger.Roster().Removals().Count > bulkyKeys && isBulky(r.missedBy(1))
+}
+
+// ordersMissedBy returns those of the newest entries that a log of some length lacks, and of any older large removals.
+func (r *Replica) ordersMissedBy(length uint64) []chain.Order {
+	if length == 0 || length >= r.length() {
+		return nil
+	}
+	orders := r.ledger.LoggedOrders(length)
+	older := lists.Map(r.missedBy(length), func(large chain.LargeRemoval) chain.Order { return large.Order })
+	return append(orders, slices.DeleteFunc(older, func(old chain.Order) bool {
+		return slices.ContainsFunc(orders, func(o chain.Order) bool { return slices.Equal(o.Keys, old.Keys) })
+	})...)
+}

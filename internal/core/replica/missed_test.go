@@ -1,0 +1,92 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
+	"qmesh/internal/core/replica"
+)
+
+func keysOf(devices []*device) []wire.Key {
+	return lists.SortedSet(lists.Map(devices, func(d *device) wire.Key { return d.key }))
+}
+
+// darkSite returns a gateway and two borders that are linked to each other, and a hub for each.
+func (m *mesh) darkSite() (site, hubs []*device) {
+	site = []*device{m.start(gateway(1)), m.start(laptop(1, 1)), m.start(laptop(1, 2))}
+	hubs = []*device{m.start(gateway(2)), m.start(gateway(3)), m.start(gateway(4))}
+	for i, d := range site {
+		sources := append(keysOf(site[:min(i, 1)]), hubs[i].key)
+		d.Survey(d.time(), lease.Surroundings{Sources: sources, Nearby: keysOf(site), Borders: keysOf(site[1:]), Hubs: keysOf(hubs)})
+	}
+	m.link(site[0], site[1:]...)
+	m.link(hubs[0], hubs[1:]...)
+	return site, hubs
+}
+
+func TestAnOldLargeRemovalCrossesAnUplinkOnceAndPacked(t *testing.T) {
+	for _, c := range []struct {
+		laterEntries int
+		// The hubs restart, or the removal names a member that the site has not heard of.
+		restart, unheardOf bool
+	}{{}, {laterEntries: 40}, {restart: true}, {laterEntries: 40, restart: true}, {unheardOf: true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 4, 601)
+			site, hubs := m.darkSite()
+			m.tamper = func(from, to *device, body []byte) []byte {
+				if slices.Contains(site, from) != slices.Contains(site, to) {
+					return nil
+				}
+				return body
+			}
+			keys, _ := m.leavers(4, 601)
+			most := len(keys) * len(wire.Key{}) * 2 / 3
+			if c.unheardOf {
+				hubs[0].take(records(m.org.Append(m.org.Add(newcomer("new")))))
+				keys = lists.SortedSet(append(keys, m.org.Key("new")))
+			}
+			m.decide(hubs[0], keys)
+			m.run(3*time.Minute, nil)
+			for i := range c.laterEntries {
+				hubs[0].take(records(m.org.Append(m.org.Add(newcomer(fmt.Sprint("later-", i))))))
+			}
+			m.await("the hubs are level", time.Minute, every((*device).atHead, hubs...))
+			for _, hub := range hubs {
+				if c.restart {
+					hub.sync()
+					hub.crash()
+					hub.boot()
+				}
+			}
+			for _, hub := range hubs {
+				hub.Survey(hub.time(), lease.Surroundings{Hubs: keysOf(hubs)})
+			}
+			barred := every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...)
+			crossed := map[replica.Kind]int{}
+			m.tamper = func(from, to *device, body []byte) []byte {
+				if slices.Contains(hubs, from) && slices.Contains(site, to) && !barred() {
+					crossed[kindOf(body)] += len(body)
+				}
+				return body
+			}
+			for i, d := range site {
+				m.link(d, hubs[i])
+			}
+			m.await("the site bars every key", 3*time.Second, barred)
+			total := 0
+			for _, bytes := range crossed {
+				total += bytes
+			}
+			if total == 0 || total > most {
+				t.Errorf("%d bytes crossed the uplink first: %v", total, crossed)
+			}
+			m.await("the site catches up", time.Minute, every((*device).atHead, site...))
+		})
+	}
+}
