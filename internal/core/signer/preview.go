@@ -76,6 +76,8 @@ type previewer struct {
 	lines         []string
 	// census is of after.
 	census func() *policy.Census
+	// indexes holds the rules of each roster that parts has been asked about.
+	indexes map[*roster.Roster]ruleIndex
 }
 
 func (p *previewer) say(format string, args ...any) {
@@ -283,7 +285,7 @@ func (p *previewer) member(key wire.Key) {
 	if m, ok := p.after.Member(key); ok && !paired && m.Expires != 0 && len(m.Routes)+len(p.after.Phones(key)) > 0 {
 		p.say("WARNING: the subnets and phones behind %s lose their access with it, on %s", m.Name, m.Expires)
 	}
-	was, now := parts(p.before, key), parts(p.after, key)
+	was, now := p.parts(p.before, key), p.parts(p.after, key)
 	p.sayParts(p.after.Label(key)+" gains", lists.Without(now, was))
 	p.sayParts(p.after.Label(key)+" loses", lists.Without(was, now))
 }
@@ -295,29 +297,4 @@ func (p *previewer) sayParts(start string, parts []string) {
 	if len(parts) > previewed {
 		p.say("%s %d more kinds of access", start, len(parts)-previewed)
 	}
-}
-
-// parts lists the access that a member has or gives.
-func parts(r *roster.Roster, key wire.Key) (all []string) {
-	m, ok := r.Member(key)
-	if !ok {
-		return nil
-	}
-	for _, n := range r.Networks() {
-		if n.Open() && m.In(n.Name) {
-			all = append(all, "free access to and from every member of "+n.Name)
-			for _, route := range m.Routes {
-				all = append(all, fmt.Sprintf("a way for %s to be reached by every member of %s", route, n.Name))
-			}
-		}
-		for _, rule := range n.Rules {
-			if policy.LetsIn(&rule, n.Name, m) {
-				all = append(all, fmt.Sprintf("a way into %s: %s", n.Name, policy.FormatRule(r, rule)))
-			}
-			if policy.Selects(rule.To, n.Name, m) {
-				all = append(all, fmt.Sprintf("a way to be reached in %s: %s", n.Name, policy.FormatRule(r, rule)))
-			}
-		}
-	}
-	return all
 }

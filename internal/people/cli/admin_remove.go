@@ -46,6 +46,7 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			return operands("DEVICE...")(cmd, args)
 		},
 		ValidArgsFunction: a.completeDevices,
+		PreRun:            a.verified.hurry,
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		listed, err := a.readDevices(from)
 		if err != nil {
@@ -111,6 +112,9 @@ func (a *app) readDevices(file string) (devices []string, err error) {
 
 // remove proposes a removal, or joins it.
 func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
+	if err := s.readFor(ctx, p.Change); err != nil {
+		return err
+	}
 	item, err := s.prepare(p)
 	if err != nil {
 		return lockoutAdvice(err)

@@ -9,23 +9,17 @@ import (
 )
 
 const (
-	// A page waits for the checks of up to fewCards, and for those of more only checkPatience. It gets the rest as it asks again.
-	fewCards      = 8
-	checkPatience = 200 * time.Millisecond
+	// With no theft to show, a page gives the checks checkPatience, or fewPatience for up to fewCards. It gets the rest as it asks again.
+	fewCards                   = 8
+	checkPatience, fewPatience = 200 * time.Millisecond, 2 * time.Second
 )
 
-// startChecks has the cards of a new table checked. Those of a long queue are checked beside the page's requests, until the table is replaced.
-// It then returns a channel that is closed at their end. It needs mu.
+// startChecks has the cards of a new table checked beside the page's requests, until the table is replaced. Even one card
+// can take minutes in a large mesh. It returns a channel that is closed at their end. It needs mu.
 func (m *memo) startChecks(t *wallet.Table) (done <-chan struct{}, _ error) {
 	checks, err := t.Checks()
 	if err != nil {
 		return nil, err
-	}
-	if t.Unchecked() <= fewCards {
-		for card := range checks {
-			t.Take(card)
-		}
-		return nil, nil
 	}
 	current := func(do func()) bool {
 		m.mu.Lock()
@@ -52,14 +46,18 @@ func (m *memo) startChecks(t *wallet.Table) (done <-chan struct{}, _ error) {
 
 // awaitChecks lets go of mu for a moment, so that a page with a dozen cards does not show them unchecked first. No theft waits for that.
 func (m *memo) awaitChecks(ctx context.Context, checked <-chan struct{}) {
-	if checked == nil || slices.ContainsFunc(m.table.Cards, func(c wallet.Card) bool { return c.Urgent && c.Approve != nil }) {
+	if m.table.Unchecked() == 0 || slices.ContainsFunc(m.table.Cards, func(c wallet.Card) bool { return c.Urgent && c.Approve != nil }) {
 		return
+	}
+	patience := checkPatience
+	if m.table.Unchecked() <= fewCards {
+		patience = fewPatience
 	}
 	m.mu.Unlock()
 	defer m.mu.Lock()
 	select {
 	case <-checked:
-	case <-time.After(checkPatience):
+	case <-time.After(patience):
 	case <-ctx.Done():
 	}
 }

@@ -36,3 +36,19 @@ func TestAPageGetsATheftAtOnceAndEveryOtherCardInTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestATheftWaitsForNoCheckHoweverFewTheCards(t *testing.T) {
+	r := enrolled(t)
+	r.ledger = r.org.Ledger()
+	chore := r.org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: r.org.Key("clinic-1-device-1"), Tag: []string{"x"}}}})
+	_, err := r.ledger.Add(r.org.Queue(chore, r.org.Remove("clinic-1-device-2")))
+	r.must(err)
+	r.memo.checking.Lock() // so that the other card takes for ever
+	defer r.memo.checking.Unlock()
+	var s state
+	r.must(json.Unmarshal(r.reply("GET state", passkeyToken, "").Body.Bytes(), &s))
+	unchecked, offered := lists.Count(s.Cards, func(c card) bool { return c.Unchecked }), lists.Filter(s.Cards, func(c card) bool { return c.Approve != nil })
+	if unchecked != 1 || len(offered) != 1 || !offered[0].Urgent {
+		t.Errorf("the page gets %+v", s.Cards)
+	}
+}
