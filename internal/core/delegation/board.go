@@ -18,7 +18,7 @@ import (
 
 // Limits on a delegate's requests.
 const (
-	// Quota is how many removals one delegate may have open, and how many other requests. So no chore holds up a theft.
+	// Quota is how many removals one delegate may have open that are not in force, and how many other requests. So no chore holds up a theft.
 	Quota = 16
 	// MaxBytes leaves a message room for the approvals.
 	MaxBytes = 24 << 10
@@ -49,6 +49,8 @@ type Host interface {
 	Send(to wire.Key, r Request)
 	// Changed is told of each new request, and again once a quorum has approved it.
 	Changed(r Request)
+	// Dismissed reports whether an admin has dismissed a report on the request. Call Review when that may have changed.
+	Dismissed(r Request) bool
 }
 
 type posting struct {
@@ -120,15 +122,27 @@ func (b *Board) admit(in Request) error {
 	b.taken = lists.Filter(b.taken, r.Unspent)
 	own := func(p *posting) bool {
 		alike := p.Change.OnlyAsksToRemove() == c.OnlyAsksToRemove()
-		return alike && p.Change.Warrant.Key == c.Warrant.Key && b.stands(p)
+		inForce := p.Change.OnlyAsksToRemove() && lists.Every(p.Change.Remove, b.host.Ledger().Barred)
+		return alike && p.Change.Warrant.Key == c.Warrant.Key && !inForce && b.stands(p)
 	}
-	switch {
-	case slices.ContainsFunc(b.taken, c.Uses().Overlaps):
+	if slices.ContainsFunc(b.taken, c.Uses().Overlaps) {
 		return fmt.Errorf("%w: an earlier request has taken the same uses", wire.ErrReplayed)
+	}
+	switch err := cmp.Or(CheckSize(c), r.CheckWarrant(c)); {
+	case err != nil: // first, since a removal that meets the quota is reported
+		return err
+	case b.host.Dismissed(in):
+		b.taken = append(b.taken, c.Uses())
+		return fmt.Errorf("%w: an admin has dismissed that request", wire.ErrReplayed)
 	case len(lists.Filter(b.open, own)) >= Quota:
 		return fmt.Errorf("%w: %d of this delegate's requests are open, which is the most", chain.ErrQuota, Quota)
 	}
-	return cmp.Or(CheckSize(c), r.CheckWarrant(c))
+	return nil
+}
+
+// Review ends the requests that an admin has dismissed, so that no agent sees them and no neighbour is sent them.
+func (b *Board) Review() {
+	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return b.host.Dismissed(p.Request) })
 }
 
 // Taken returns the uses that no new request may have, besides those that the log has spent.

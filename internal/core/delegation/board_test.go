@@ -20,6 +20,8 @@ type device struct {
 	org    *chaintest.Org
 	ledger *chain.Ledger
 	sent   map[wire.Key][]Request
+	// dismissed is the id of a request.
+	dismissed wire.Hash
 }
 
 var (
@@ -32,6 +34,8 @@ func (d *device) Links() []wire.Key           { return []wire.Key{feed, spare} }
 func (d *device) Followed() []wire.Key        { return []wire.Key{feed} }
 func (d *device) Send(to wire.Key, r Request) { d.sent[to] = append(d.sent[to], r) }
 func (d *device) Changed(Request)             {}
+
+func (d *device) Dismissed(r Request) bool { return r.Tally.Change == d.dismissed }
 
 func newDevice() *device {
 	org := chaintest.New(chaintest.Spec{Admins: 3, Devices: chaintest.Clinics(2, 2), Extra: []roster.Change{chaintest.Delegate(50, noon.Add(time.Hour))}})
@@ -96,4 +100,65 @@ func TestADelegateCannotFloodTheBoard(t *testing.T) {
 	d.Step(roster.RequestLifetime)
 	expect(roster.RequestLifetime, d.request(0, "again"), wire.ErrReplayed)
 	expect(roster.RequestLifetime, d.request(Quota, ""), nil)
+}
+
+func (d *device) removal(use int, key wire.Key) Request {
+	return of(chaintest.Warrant(d.ledger.Roster(), roster.Change{Remove: []wire.Key{key}}, use, noon))
+}
+
+func TestRemovalsThatAreInForceLeaveRoomForATheft(t *testing.T) {
+	d := newDevice()
+	gone, stolen := d.org.Key("clinic-1-device-1"), d.org.Key("clinic-2-device-1")
+	for use := range Quota {
+		if err := d.Receive(0, source, d.removal(use, gone)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	forged := d.removal(Quota, stolen)
+	forged.Change.Reason = "altered"
+	if err := d.Receive(0, source, of(*forged.Change)); !errors.Is(err, wire.ErrForged) {
+		t.Errorf("a forged request must not pass for one that met the quota: %v", err)
+	}
+	if err := d.Receive(0, source, d.removal(Quota, stolen)); !errors.Is(err, chain.ErrQuota) {
+		t.Errorf("with none in force: %v", err)
+	}
+	if _, err := d.ledger.Add(d.org.Removal([]wire.Key{gone}, d.org.Admins...)); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Receive(0, source, d.removal(Quota, stolen)); err != nil {
+		t.Errorf("with all in force: %v", err)
+	}
+}
+
+func TestADismissedRequestEndsAndDoesNotReturn(t *testing.T) {
+	d := newDevice()
+	laptop := d.org.Key("clinic-1-device-1")
+	dismissed, again := d.removal(0, laptop), d.removal(1, laptop)
+	if err := errors.Join(d.Receive(0, source, dismissed), d.Receive(0, source, again)); err != nil {
+		t.Fatal(err)
+	}
+	d.dismissed = dismissed.Tally.Change
+	if d.Review(); len(d.Open()) != 1 || d.Open()[0].Tally.Change != again.Tally.Change {
+		t.Errorf("%+v are open", d.Open())
+	}
+	d.Board = NewBoard(d) // it restarts
+	if err := d.Receive(0, source, dismissed); !errors.Is(err, wire.ErrReplayed) || len(d.Open()) > 0 {
+		t.Errorf("a neighbour brings it back: %v", err)
+	}
+}
+
+func TestARemovalIsShownUntilItIsReportedOrInForce(t *testing.T) {
+	d := newDevice()
+	laptop := d.org.Key("clinic-1-device-1")
+	r := d.removal(0, laptop)
+	if text, unseen := r.Unreported(d.ledger, []wire.Key{feed}); !unseen || !strings.Contains(text, "clinic-1-device-1") {
+		t.Errorf("it says %q", text)
+	}
+	_, reported := r.Unreported(d.ledger, []wire.Key{laptop})
+	if _, err := d.ledger.Add(d.org.Removal([]wire.Key{laptop}, d.org.Admins...)); err != nil {
+		t.Fatal(err)
+	}
+	if _, inForce := r.Unreported(d.ledger, nil); reported || inForce {
+		t.Error("it is shown twice, or after it is done")
+	}
 }

@@ -56,6 +56,7 @@ func (h reportHost) Dismissed(e reports.Entry) {
 	if left := account.Now(h.r.ledger, claim.Device).StillSigned(); left != "" {
 		event.Detail += ", but " + left
 	}
+	h.r.v.board.Review()
 	h.r.emit(event)
 }
 

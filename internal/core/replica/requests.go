@@ -42,6 +42,10 @@ func (h boardHost) Changed(request delegation.Request) {
 		request.Change.Warrant.Name, id, len(request.Tally.Approvals), h.r.ledger.Roster().Authority().K)})
 }
 
+func (h boardHost) Dismissed(request delegation.Request) bool {
+	return h.r.v.book != nil && request.DismissedIn(h.r.v.book)
+}
+
 func (h boardHost) SendAlert(to wire.Key, a delegation.Alert) {
 	if h.r.v.member(to) {
 		h.r.send(to, VoucherMessage{Alert: &a}.Frame())

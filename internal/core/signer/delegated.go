@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
@@ -71,10 +72,7 @@ func (s *Session) DraftRequest(c roster.Change, taken []roster.Uses) (*roster.Ch
 	if !ok {
 		return nil, cmp.Or(s.IsAdmin(), error(roster.ErrUndelegated))
 	}
-	for _, p := range s.Record.Pledges {
-		taken = append(slices.Clip(taken), p.Uses)
-	}
-	first := g.NextUse(taken...)
+	first := s.nextUse(g, taken)
 	c.Nonce, c.Follows, c.Revives, c.FirstLogged = [8]byte{}, nil, nil, 0
 	c.Base, c.Made = s.Head.Header.Position, s.now.UnixMilli()
 	c.Warrant = &roster.Warrant{Key: g.Key, Name: g.Name, Delegation: g.ID, FirstUse: uint16(min(first, roster.MaxUses))}
@@ -84,15 +82,19 @@ func (s *Session) DraftRequest(c roster.Change, taken []roster.Uses) (*roster.Ch
 	return &c, cmp.Or(s.CheckRequest(&c, s.now.Unix()), delegation.CheckSize(&c))
 }
 
+func (s *Session) nextUse(g *roster.Delegation, taken []roster.Uses) int {
+	return g.NextUse(slices.Concat(taken, lists.Map(s.Record.Pledges, func(p safety.Pledge) roster.Uses { return p.Uses }))...)
+}
+
 // Request returns the delegate's open request for a change, or else signs one. That must not leave until the record is durable.
 func (s *Session) Request(c roster.Change, open []delegation.Request, taken []roster.Uses) (delegation.Request, error) {
 	for _, r := range open {
-		if s.repeatsRequest(c, r.Change) && s.CheckRequest(r.Change, s.now.Unix()) == nil {
+		if s.repeatsRequest(c, r.Change) && s.IsLast(r.Change, open) && s.CheckRequest(r.Change, s.now.Unix()) == nil {
 			return r, nil
 		}
 	}
 	for _, item := range s.Survey().Waiting {
-		if queued := item.Change(); s.repeatsRequest(c, &queued) && !s.spent(item) {
+		if queued := item.Change(); s.repeatsRequest(c, &queued) && s.IsLast(&queued, open) && !s.spent(item) {
 			return delegation.Request{Change: &queued, Tally: chain.Tally{Change: queued.ID()}}, nil
 		}
 	}
@@ -106,19 +108,58 @@ func (s *Session) Request(c roster.Change, open []delegation.Request, taken []ro
 	return delegation.Request{Change: request, Tally: chain.Tally{Change: request.ID()}}, nil
 }
 
-// Logged returns this delegate's edit that came of the same command as c, if the log has lately accepted it and nothing has undone it.
-func (s *Session) Logged(c roster.Change) (request roster.Change, ok bool) {
+// Logged returns this delegate's edit that came of the same command as c, if the log has lately accepted it, it still holds,
+// and no later request can undo it.
+func (s *Session) Logged(c roster.Change, open []delegation.Request, taken []roster.Uses) (request roster.Change, ok bool) {
+	ended := func(e roster.MemberEdit) bool { return e.Expires != 0 && e.Expires.PassedBy(s.now) }
 	for e := range s.Ledger.Lately() {
 		body, _ := e.Open() // the ledger opened it before taking it
 		for _, logged := range body.Changes {
-			recent := s.now.Sub(time.UnixMilli(logged.Made)) < roster.RequestLifetime // after that, "14d" asks for a later end
+			// After that, "14d" asks for a later end.
+			recent := s.now.Sub(time.UnixMilli(logged.Made)) < roster.RequestLifetime && !slices.ContainsFunc(logged.Edit, ended)
 			same := s.repeatsRequest(c, &logged) && (recent || Intent(c) == Intent(logged))
 			if same && len(logged.Edit) > 0 && changesNothing(s.Head.Roster, logged) {
-				return logged, true
+				return logged, s.IsLast(&logged, open) && s.seesAllAfter(&logged, open, taken)
 			}
 		}
 	}
 	return request, false
+}
+
+// IsLast reports whether no later request of the same delegate that is open or queued concerns the same devices. Only such a request can be run again.
+func (s *Session) IsLast(request *roster.Change, open []delegation.Request) bool {
+	return !slices.ContainsFunc(s.askedAfter(request, open), func(later *roster.Change) bool {
+		return len(lists.Among(later.Subjects(), request.Subjects())) > 0
+	})
+}
+
+// askedAfter returns the later requests of the same delegate that are open or queued.
+func (s *Session) askedAfter(request *roster.Change, open []delegation.Request) []*roster.Change {
+	all := lists.Map(open, func(r delegation.Request) *roster.Change { return r.Change })
+	for _, h := range s.order {
+		all = append(all, h.Change)
+	}
+	return lists.Filter(all, func(c *roster.Change) bool {
+		return c.Warrant != nil && c.Warrant.Key == request.Warrant.Key && (c.Warrant.Delegation != request.Warrant.Delegation || c.Warrant.FirstUse > request.Warrant.FirstUse)
+	})
+}
+
+// seesAllAfter reports whether each use since a request is logged, or belongs to a request that is held here. One that this device has lost may be open at the agents.
+func (s *Session) seesAllAfter(request *roster.Change, open []delegation.Request, taken []roster.Uses) bool {
+	g, ok := s.Delegation()
+	if !ok {
+		return false
+	}
+	seen, first := lists.Map(s.askedAfter(request, open), (*roster.Change).Uses), 0
+	if g.ID == request.Warrant.Delegation {
+		first = request.Uses().End
+	}
+	for n, end := first, s.nextUse(g, taken); n < end; n++ {
+		if use := (roster.Uses{Delegation: g.ID, First: n, End: n + 1}); !g.HasSpent(use) && !slices.ContainsFunc(seen, use.Overlaps) {
+			return false
+		}
+	}
+	return true
 }
 
 // repeatsRequest reports whether c comes of the same command as one of this delegate's requests. An expiry such as "14d" has moved on with the clock.
@@ -190,7 +231,11 @@ func (s *Session) answer(open []delegation.Request, o Options) (answers []Answer
 		if ripe := adopt && s.Ledger.WouldDecide(r.Tally); answered && !ripe {
 			continue
 		}
-		t, refusal := s.rules.Endorse(r.Change, r.Tally, adopt)
+		var t chain.Tally
+		refusal := cmp.Or(lists.Map(open, func(o delegation.Request) error { return s.CheckOwners(r.Change, o.Change) })...)
+		if refusal == nil {
+			t, refusal = s.rules.Endorse(r.Change, r.Tally, adopt)
+		}
 		if t.Change = id; errors.As(refusal, new(safety.KeyError)) {
 			return nil, refusal
 		} else if refusal != nil || !answered {

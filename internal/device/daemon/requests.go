@@ -2,12 +2,16 @@ package daemon
 
 import (
 	"context"
+	"errors"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/notify"
 )
@@ -29,8 +33,8 @@ func (d *Daemon) Request(_ context.Context, request delegation.Request) error {
 	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) {
 		return none, r.Request(now, request)
 	})
-	if err == nil {
-		d.watchRemoval(request)
+	if refused := errors.Is(err, chain.ErrQuota); err == nil || refused {
+		d.watchRemoval(request, refused)
 	}
 	return err
 }
@@ -42,6 +46,20 @@ func (d *Daemon) Alert(_ context.Context, a delegation.Alert) error {
 	}
 	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) { return none, r.Alert(now, a) })
 	return err
+}
+
+// requestMatters has the webhooks tell of the removals that have stalled and have no report.
+func requestMatters(r *replica.Replica) (matters []notify.Matter) {
+	open, _ := r.Requests()
+	reported := lists.Map(r.OpenReports(), func(report reports.Report) wire.Key { return report.Claim.Device })
+	for _, request := range open {
+		if text, unseen := request.Unreported(r.Ledger(), reported); unseen {
+			id, first := request.Tally.Change.Short(), request.Uncut(r.Ledger())[0]
+			e := view.Event{Kind: view.Waiting, ID: id, Device: r.Ledger().Roster().Label(first), Key: first, Detail: text}
+			matters = append(matters, notify.Matter{Name: "request/" + id, Event: e, Urgent: true, Patience: agentPatience})
+		}
+	}
+	return matters
 }
 
 // alertMatters has the webhooks repeat each delegate's alert for as long as it stands.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/delegation"
-	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/notify"
@@ -30,8 +28,9 @@ const (
 	// The device at which a removal was asked for reports it after askerPatience. An agent's waits longer, in case that one has gone.
 	askerPatience, approverPatience = 15 * time.Second, 30 * time.Second
 	stallRetry                      = 2 * time.Second
-	// peoplesReports is the part of a device's quota that is left to its users. The other stalled removals take their turns.
-	peoplesReports = 2
+	// A request's first report is filed while fewer than firstReports of the device's are open, and its others take their turns within
+	// furtherReports. The rest of the quota is left to people, and to a request that was refused, which nothing else shows.
+	firstReports, furtherReports = reports.Quota - 1, reports.Quota - 2
 )
 
 var errTakesItsTurn = errors.New("earlier reports are still open")
@@ -43,8 +42,10 @@ type stall struct {
 	Asked  string    `json:"asked"`
 	Reason string    `json:"reason"`
 	Due    time.Time `json:"due"`
-	// Earlier counts the reports that earlier askings of the same request have led to.
-	Earlier int `json:"earlier"`
+	// Owner is the device's when it was asked for.
+	Owner *string `json:"owner,omitempty"`
+	// Refused means that the delegate had too many requests open.
+	Refused bool `json:"refused,omitempty"`
 }
 
 const stallsKey = "stalled-removals"
@@ -75,35 +76,31 @@ func (s *stalls) set(watched []stall) {
 }
 
 // watchRemoval sees to it that the admins hear of each device which a request is to cut off, unless the agents do that in time.
-func (d *Daemon) watchRemoval(r delegation.Request) {
+func (d *Daemon) watchRemoval(r delegation.Request, refused bool) {
 	if r.Change == nil || r.Change.Warrant == nil || len(r.Change.Remove) == 0 {
 		return
 	}
 	patience := askerPatience
 	if len(r.Tally.Approvals) > 0 {
 		patience = approverPatience + rand.N(approverPatience)
+	} else if refused {
+		patience = 0
 	}
-	asked := fmt.Sprintf("%s asked for this in request %s, and too few agents approved", r.Change.Warrant.Name, r.Tally.Change.Short())
-	more := lists.Map(r.Change.Remove, func(key wire.Key) stall {
-		return stall{Device: key, Asked: asked, Reason: r.Change.Reason, Due: time.Now().Add(patience)}
-	})
-	d.step(func(r *replica.Replica, now clock.Time) {
-		_ = r.Reports(now, func(b *reports.Book) error { // with no book there are none
-			for i, w := range more {
-				all, _ := b.About(w.Device)
-				more[i].Earlier = w.among(all)
-			}
-			return nil
-		})
-	})
-	d.watchStalls(more...)
+	d.watchStalls(lists.Map(r.Change.Remove, func(key wire.Key) stall {
+		return stall{Device: key, Asked: r.Asked(), Reason: r.Change.Reason, Due: time.Now().Add(patience), Owner: new(d.ownerOf(key)), Refused: refused}
+	})...)
 }
 
-// among counts the reports that tell of a stall.
-func (w stall) among(all []reports.Report) int {
-	return len(lists.Filter(all, func(r reports.Report) bool {
-		return r.Claim.Device == w.Device && strings.HasPrefix(r.Claim.Reason, w.Asked)
-	}))
+func (d *Daemon) ownerOf(key wire.Key) string {
+	if m, ok := d.View().Roster.Member(key); ok {
+		return m.Owner
+	}
+	return ""
+}
+
+// tells reports whether a report is on the stall's request. What a device says of itself does not count.
+func (w stall) tells(r reports.Report) bool {
+	return strings.HasPrefix(r.Claim.Reason, w.Asked) && r.Claim.Reporter != r.Claim.Device
 }
 
 // watchStalls adds those that are not watched yet, and has them all reported in time.
@@ -132,11 +129,14 @@ func (d *Daemon) reportStalls() {
 		if settled = nil; !more {
 			return
 		}
+		full := map[string]bool{}
 		for i, w := range due {
-			if err := d.reportStall(w, due[i+1:]); err == nil {
+			if full[w.Asked] {
+				continue
+			}
+			err := d.reportStall(w, lists.Filter(due[i+1:], func(o stall) bool { return o.Asked == w.Asked }))
+			if full[w.Asked] = errors.Is(err, errTakesItsTurn); err == nil {
 				settled = append(settled, w)
-			} else if errors.Is(err, errTakesItsTurn) {
-				break
 			}
 		}
 	}
@@ -151,16 +151,22 @@ func (s *stalls) due(v *view.View, reported []stall) (overdue []stall, more bool
 	return lists.Filter(s.watched, func(w stall) bool { return time.Now().After(w.Due) }), s.running
 }
 
-// reportStall files a report, unless one of the same request is open, or some device has filed one since it was asked for.
+// reportStall files a report, unless some device has filed one on the same request and device.
 func (d *Daemon) reportStall(w stall, behind []stall) error {
 	following := lists.Map(behind, func(o stall) string { return d.View().Roster.Label(o.Device) })
 	return d.withReports(context.Background(), func(b *reports.Book, now clock.Time) error {
-		if all, _ := b.About(w.Device); w.among(all) > w.Earlier || w.among(b.Waiting()) > 0 {
+		if all, _ := b.About(w.Device); slices.ContainsFunc(all, w.tells) {
 			return nil
 		}
-		claim := reports.Claim{Device: w.Device, Reason: w.words(following), Time: now.Wall.UnixMilli()}
+		room := firstReports
+		if slices.ContainsFunc(b.Waiting(), w.tells) {
+			room = furtherReports
+		} else if w.Refused {
+			room = reports.Quota
+		}
+		claim := reports.Claim{Device: w.Device, Reason: w.words(d.ownerOf(w.Device), following), Time: now.Wall.UnixMilli()}
 		_, err := b.FileIf(d.id.Key(), claim, func(open []wire.Hash) error {
-			if len(open) >= reports.Quota-peoplesReports {
+			if len(open) >= room {
 				return errTakesItsTurn
 			}
 			return nil
@@ -170,8 +176,16 @@ func (d *Daemon) reportStall(w stall, behind []stall) error {
 }
 
 // words returns the report's reason, which is one short line of plain text.
-func (w stall) words(following []string) string {
+func (w stall) words(owner string, following []string) string {
 	text := w.Asked
+	switch {
+	case w.Owner != nil && !strings.EqualFold(*w.Owner, owner):
+		return text + ", but its owner has CHANGED since, so check before you approve"
+	case w.Refused:
+		text += ", and had too many requests open"
+	case w.Owner != nil: // the previous release stored these words with Asked
+		text += ", and too few agents approved"
+	}
 	if len(following) > 0 {
 		text += " (next: " + lists.Few(following, 2) + ")"
 	}

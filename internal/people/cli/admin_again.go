@@ -16,7 +16,11 @@ func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (
 	var item signer.Item
 	c, err := build(s.view.Roster())
 	if s.delegated() { // who is told to run a command again until it is accepted
-		if logged, done := s.view.Logged(c); done {
+		requests, err := s.svc.Requests(ctx)
+		if err != nil {
+			return err
+		}
+		if logged, done := s.view.Logged(c, requests.Open, requests.Taken); done {
 			s.printf("%s", logged.ID().Short())
 			s.track(outcome.Subject{ID: logged.ID(), From: logged.Base + 1})
 			return s.tellLogged(ctx, logged.ID(), logged.Base)

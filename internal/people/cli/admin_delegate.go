@@ -13,8 +13,10 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
@@ -175,7 +177,17 @@ func (a *app) digestCommand() *cobra.Command {
 			for _, c := range unlogged {
 				a.printf("in force, and not logged yet  %s", c.Text[0])
 			}
-			entries = append(entries, api.Entry{Changes: unlogged})
+			requests, err := svc.Requests(ctx)
+			if err != nil {
+				return err
+			}
+			coming := comingRequests(l, requests.Open)
+			for _, c := range coming {
+				for _, line := range c.Text {
+					a.printf("approved, and not logged yet  %s  %s", c.ID.Short(), line)
+				}
+			}
+			entries = append(entries, api.Entry{Changes: slices.Concat(unlogged, coming)})
 			a.printf("In %s: %s.", count(int(days), "day"), cmp.Or(api.Digest(entries), "no delegate changed anything"))
 			return nil
 		}),
@@ -190,6 +202,22 @@ func unloggedRemovals(l *chain.Ledger) (changes []api.Change) {
 		if delegate := removal.DelegateIn(l.Reason(key)); delegate != "" {
 			text := fmt.Sprintf("remove %s (key %s), for %s", l.Roster().Label(key), key.Short(), delegate)
 			changes = append(changes, api.Change{Text: []string{text}, Delegated: &api.Delegated{Delegate: delegate, Removed: 1}})
+		}
+	}
+	return changes
+}
+
+// comingRequests returns those that a quorum of agents has approved, and that may yet land whatever the admins do.
+// It leaves out the removals that are in force.
+func comingRequests(l *chain.Ledger, open []delegation.Request) (changes []api.Change) {
+	all := lists.Map(signer.Survey(l).Waiting, signer.Item.Change)
+	for _, r := range lists.Filter(open, func(r delegation.Request) bool { return l.WouldDecide(r.Tally) }) {
+		all = append(all, *r.Change)
+	}
+	for _, c := range lists.Filter(all, func(c roster.Change) bool { return c.Warrant != nil }) {
+		id, inForce := c.ID(), c.OnlyAsksToRemove() && lists.Every(c.Remove, l.Barred)
+		if !inForce && !slices.ContainsFunc(changes, func(o api.Change) bool { return o.ID == id }) {
+			changes = append(changes, api.Change{ID: id, Text: signer.Describe(l.Roster(), &c), Delegated: api.DelegatedOf(&c)})
 		}
 	}
 	return changes

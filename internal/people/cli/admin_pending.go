@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
@@ -53,6 +54,11 @@ anything that would keep your key from voting.`,
 					sit.Notes = append(sit.Notes, "WARNING: "+alert.Warning+".")
 				}
 			}
+			stalled, err := stalledRemovals(ctx, svc, l)
+			if err != nil {
+				return err
+			}
+			sit.Notes = append(stalled, sit.Notes...)
 			waiting := sit.Waiting
 			if len(ids) > 0 {
 				if sit.Waiting, err = findItems(waiting, changes); err != nil {
@@ -79,6 +85,22 @@ anything that would keep your key from voting.`,
 	})
 	keyFlag(cmd, &keyFile)
 	return cmd
+}
+
+// stalledRemovals warns of each delegate's removal that is overdue, and that no report tells of.
+func stalledRemovals(ctx context.Context, svc api.Service, l *chain.Ledger) (warnings []string, _ error) {
+	requests, err := svc.Requests(ctx)
+	if err != nil || len(requests.Open) == 0 {
+		return nil, err
+	}
+	open, err := svc.Reports(ctx)
+	reported := lists.Map(open, func(r api.Report) wire.Key { return r.Key })
+	for _, r := range requests.Open {
+		if text, unseen := r.Unreported(l, reported); unseen && time.Since(r.Change.Proposed()).Abs() >= agentPatience {
+			warnings = append(warnings, "WARNING: "+text+".")
+		}
+	}
+	return warnings, err
 }
 
 // explainItems adds to the notes of some items what they clash with among all that wait, and in full also their effects.

@@ -56,6 +56,9 @@ func (s *sitting) checkDelegated(item signer.Item) error {
 		return nil
 	}
 	_, err := s.view.DraftRequest(item.Change(), nil)
+	if removed := item.Change().Remove; len(removed) > 0 {
+		return withNext(err, "nothing was signed, so see 'qmesh delegate list', or ask the admins with 'qmesh report %s'", s.ledger.Roster().Label(removed[0]))
+	}
 	return withNext(err, "nothing was signed, so see 'qmesh delegate list', or ask an admin")
 }
 
@@ -74,7 +77,9 @@ func (s *sitting) request(ctx context.Context, item signer.Item) error {
 		return err
 	}
 	r, err := s.signRequest(ctx, item.Change())
-	if err != nil {
+	if errors.Is(err, chain.ErrQuota) && len(item.Change().Remove) > 0 {
+		return withNext(err, "nothing is cut off; this device reports that to the admins, but phone one too")
+	} else if err != nil {
 		return withNext(err, "nothing was asked for")
 	}
 	s.printf("%s", r.Tally.Change.Short())
@@ -85,7 +90,10 @@ func (s *sitting) request(ctx context.Context, item signer.Item) error {
 // signRequest signs and spreads a request, unless the delegate has asked for the same already.
 func (s *sitting) signRequest(ctx context.Context, c roster.Change) (r delegation.Request, err error) {
 	if c.Warrant != nil { // it waits in the queue
-		return delegation.Request{Change: &c, Tally: chain.Tally{Change: c.ID()}}, nil
+		requests, err := s.svc.Requests(ctx)
+		if err != nil || s.view.IsLast(&c, requests.Open) {
+			return delegation.Request{Change: &c, Tally: chain.Tally{Change: c.ID()}}, err
+		}
 	}
 	err = s.key.Update(s.log, func(record *signer.Record) error {
 		requests, err := s.svc.Requests(ctx)
@@ -155,7 +163,7 @@ func (s *sitting) whyNotLogged(r delegation.Request, open bool) error {
 	case err != nil:
 		return err
 	case !open:
-		return withNext(errors.New("this device has lost the request"), "see 'qmesh log', and run this again if it is not there")
+		return withNext(errors.New("an admin has dismissed the request, or this device has lost it"), "see 'qmesh log', and ask again if it is not there and is still wanted")
 	case len(r.Tally.Approvals) >= k:
 		return withNext(errors.New("the agents have approved it, and it waits for the vouchers, or behind the changes in 'qmesh pending'"), "%s", next)
 	}

@@ -1,0 +1,48 @@
+package delegation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/reports"
+)
+
+// Asked starts the reason of each report on a request that has stalled. A report has no other field in which to name one.
+func (r Request) Asked() string {
+	return fmt.Sprintf("%s asked for this in request %s", r.Change.Warrant.Name, r.Tally.Change.Short())
+}
+
+// DismissedIn reports whether an admin has called a report on the request a false alarm. That ends the whole request.
+func (r Request) DismissedIn(b *reports.Book) bool {
+	asked := r.Asked()
+	return slices.ContainsFunc(r.Change.Remove, func(key wire.Key) bool {
+		all, dismissals := b.About(key)
+		return slices.ContainsFunc(all, func(report reports.Report) bool {
+			closes := func(d reports.Dismissal) bool { return d.Report == report.Claim.ID() }
+			return strings.HasPrefix(report.Claim.Reason, asked) && slices.ContainsFunc(dismissals, closes)
+		})
+	})
+}
+
+// Uncut returns the devices that the request removes, and that are not cut off yet.
+func (r Request) Uncut(l *chain.Ledger) []wire.Key {
+	return lists.Filter(r.Change.Remove, func(key wire.Key) bool { return l.Roster().Has(key) && !l.Barred(key) })
+}
+
+// Unreported words a removal that is not in force, unless there is an open report on one of its devices.
+// A device can have only a few reports open, so the admins' tools and webhooks show such a request by itself.
+func (r Request) Unreported(l *chain.Ledger, reported []wire.Key) (text string, unseen bool) {
+	uncut := r.Uncut(l)
+	if len(uncut) == 0 || len(lists.Among(uncut, reported)) > 0 {
+		return "", false
+	}
+	text = fmt.Sprintf("%s asks for the removal of %s", r.Change.Warrant.Name, lists.Few(lists.Map(uncut, l.Roster().Label), 5))
+	if r.Change.Reason != "" {
+		text += fmt.Sprintf(", saying %.200q", r.Change.Reason)
+	}
+	return fmt.Sprintf("%s, and the agents have not done it; run 'qmesh approve %s'", text, r.Tally.Change.Short()), true
+}

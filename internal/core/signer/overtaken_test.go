@@ -1,0 +1,80 @@
+package signer_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func TestAgentsRemoveNoDeviceThatHasChangedHandsSince(t *testing.T) {
+	for name, handOver := range map[string]func(*helpdesk, roster.Change){
+		"the admins have logged it": func(h *helpdesk, c roster.Change) { h.enact(c) },
+		"an admin has proposed it":  func(h *helpdesk, c roster.Change) { h.propose(9, h.mesh, c) },
+		"the delegate asks for it":  func(h *helpdesk, c roster.Change) { h.ask(c) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHelpdesk(t, 10)
+			id := h.ask(h.remove("laptop"))
+			h.serve(1, 2, 3, 4)
+			h.now += 1000
+			handOver(h, h.edit("laptop", roster.MemberEdit{Owner: new("bob")}))
+			h.serve(everyAgent...)
+			if refusal := h.refusals[id]; h.mesh.Barred(h.org.Key("laptop")) || refusal == nil || !strings.Contains(refusal.Error(), "ask again") {
+				t.Fatalf("the last agent said: %v", refusal)
+			}
+			h.now += 1000
+			h.ask(h.remove("laptop"))
+			if h.serve(everyAgent...); !h.mesh.Barred(h.org.Key("laptop")) {
+				t.Error("asking again does not remove it")
+			}
+		})
+	}
+}
+
+func TestADelegatesOwnEarlierEditDoesNotEndItsRemoval(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	h.ask(h.edit("laptop", roster.MemberEdit{Owner: new("bob")}))
+	removal := h.sign(h.remove("laptop"))
+	h.serve(everyAgent...)
+	h.open = append(h.open, removal)
+	h.serve(everyAgent...)
+	h.expect("-laptop")
+}
+
+func TestACommandIsARerunOnlyOfTheLastRequestOnItsDevice(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	ending := func(name string, after time.Duration) roster.Change {
+		return h.edit(name, roster.MemberEdit{Expires: roster.Expiry(h.time().Add(after).Unix())})
+	}
+	session := func() *signer.Session {
+		return signer.Admin{Key: chaintest.Helpdesk, Record: &signer.Record{}, Now: h.time()}.Begin(h.mesh)
+	}
+	rerun := func(open []delegation.Request, taken ...roster.Uses) bool {
+		_, logged := session().Logged(ending("laptop", time.Minute), open, taken)
+		return logged
+	}
+	h.ask(ending("laptop", time.Minute))
+	h.serve(everyAgent...)
+	other, mistake := h.sign(ending("phone0", time.Hour)), h.sign(ending("laptop", time.Hour))
+	if !rerun(nil) || !rerun([]delegation.Request{other}, other.Change.Uses()) {
+		t.Error("a plain rerun asks again")
+	}
+	if rerun([]delegation.Request{other, mistake}, mistake.Change.Uses()) {
+		t.Error("a correction passes for a rerun while the mistake is open")
+	}
+	if rerun([]delegation.Request{other}, mistake.Change.Uses()) {
+		t.Error("a correction passes for a rerun at a device that has lost the mistake")
+	}
+	open := []delegation.Request{mistake, h.sign(ending("laptop", 2*time.Hour))}
+	if r, err := session().Request(ending("laptop", time.Hour), open, []roster.Uses{open[1].Change.Uses()}); err != nil || r.Tally.Change == mistake.Tally.Change {
+		t.Errorf("it follows an open request that a later one overrides: %v", err)
+	}
+	if h.now += 2 * time.Minute.Milliseconds(); rerun(nil) {
+		t.Error("an extension passes for a rerun once the first has run out")
+	}
+}
