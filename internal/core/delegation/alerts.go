@@ -78,6 +78,8 @@ type heldAlert struct {
 type Alerts struct {
 	host AlertHost
 	held []*heldAlert
+	// known holds the delegates that the log had at the last Step.
+	known []wire.Key
 }
 
 // NewAlerts returns an empty set.
@@ -150,9 +152,24 @@ func (s *Alerts) LinkUp(peer wire.Key) {
 	}
 }
 
+// askAfterNewDelegates asks the neighbours for the alerts that this device refused, or was not sent, while it lacked their delegations.
+// An alert with no serial number is older than any, so it brings the latest.
+func (s *Alerts) askAfterNewDelegates() {
+	for _, g := range s.host.Ledger().Roster().Delegations() {
+		heard := slices.ContainsFunc(s.held, func(h *heldAlert) bool { return h.Delegate == g.Key })
+		if !heard && !slices.Contains(s.known, g.Key) {
+			for _, peer := range s.host.Links() {
+				s.host.SendAlert(peer, Alert{Delegate: g.Key})
+			}
+		}
+	}
+	s.known = lists.Map(s.host.Ledger().Roster().Delegations(), func(g roster.Delegation) wire.Key { return g.Key })
+}
+
 // Step passes on what is new, and returns when it next has work.
 func (s *Alerts) Step(now time.Duration) time.Duration {
 	s.held = lists.Filter(s.held, s.stands)
+	s.askAfterNewDelegates()
 	wake := pace.Never
 	for _, h := range s.held {
 		if left := s.judge(h, h.Alert); left > 0 {

@@ -132,3 +132,27 @@ func TestOnlyADelegateRaisesAnAlert(t *testing.T) {
 		t.Error("an alert outlasts its delegation")
 	}
 }
+
+// A new device's links come up before it has the log, so it is not sent the alert then.
+func TestADeviceAsksForTheAlertOfADelegateThatIsNewToIt(t *testing.T) {
+	d, mesh := newDevice(), map[wire.Key]*carrier{}
+	for _, key := range []wire.Key{feed, spare} {
+		mesh[key] = &carrier{device: d, desk: desk{date: noon}, key: key, mesh: mesh}
+		mesh[key].alerts = NewAlerts(mesh[key])
+	}
+	hub, fresh := mesh[feed], mesh[spare]
+	a, _ := SignAlert(d.org.Scope, chaintest.Helpdesk, 1, noon, "stopped")
+	if err := hub.alerts.Receive(source, a); err != nil {
+		t.Fatal(err)
+	}
+	hub.link(fresh, true)
+	fresh.inbox = nil
+	fresh.alerts.Step(0)
+	fresh.alerts.Step(time.Hour)
+	if len(hub.inbox) != 1 || hub.alerts.Receive(spare, hub.inbox[0].Alert) != nil {
+		t.Fatalf("it has sent %+v", hub.inbox)
+	}
+	if len(fresh.inbox) != 1 || fresh.inbox[0].Alert != a {
+		t.Errorf("it is sent %+v", fresh.inbox)
+	}
+}

@@ -130,6 +130,19 @@ func (r *Roster) CheckScope(c *Change) error {
 	return nil
 }
 
+// CheckDesks refuses a delegate's change to a device that is an admin's desk. Only agents apply this, since the log's rules are fixed.
+func (r *Roster) CheckDesks(c *Change) error {
+	subjects := c.Subjects()
+	for _, admin := range slices.Concat(r.Authority().Admins, r.Authority().Incoming) {
+		for _, d := range r.settings.Desks {
+			if d.Admin == admin.Key && slices.Contains(subjects, d.Device) {
+				return fmt.Errorf("%w: %s is the desk of the admin %s", ErrUndelegated, r.Label(d.Device), admin.Name)
+			}
+		}
+	}
+	return nil
+}
+
 // A scope says why something lies outside a delegation.
 type scope struct {
 	r *Roster

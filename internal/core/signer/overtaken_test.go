@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/roster"
@@ -76,5 +77,16 @@ func TestACommandIsARerunOnlyOfTheLastRequestOnItsDevice(t *testing.T) {
 	}
 	if h.now += 2 * time.Minute.Milliseconds(); rerun(nil) {
 		t.Error("an extension passes for a rerun once the first has run out")
+	}
+}
+
+func TestAnAdminsDeskIsBeyondADelegate(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	zoe := h.org.Admin("zoe")
+	h.enact(roster.Change{DropAdmins: []wire.Key{h.org.Key("admin9")}, AddAdmins: []roster.Admin{zoe}, Desks: []roster.Desk{{Admin: zoe.Key, Device: h.org.Key("laptop")}}})
+	for _, c := range []roster.Change{h.remove("laptop"), h.replace("laptop", "new"), h.edit("laptop", roster.MemberEdit{Expires: 1})} {
+		if err := h.begin(1, h.mesh).CheckRequest(h.sign(c).Change, h.time().Unix()); err == nil || !strings.Contains(err.Error(), "is the desk of the admin zoe") {
+			t.Errorf("an agent says: %v", err)
+		}
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/signer"
 	"qmesh/internal/core/secret"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
 )
@@ -55,7 +55,7 @@ func (a *app) delegateAddCommand() *cobra.Command {
 	var g roster.Delegation
 	var networks []string
 	var expires string
-	cmd := a.proposing(&cobra.Command{
+	cmd := a.proposingAt(&cobra.Command{
 		Use:   "add FILE.pub --tag TAG... --network NET... --uses N --expires WHEN",
 		Short: "Propose a delegation, or renew one",
 		Long: `Propose that a key may add, edit and remove devices that have only these tags and
@@ -64,7 +64,7 @@ admins and delegations are never within it. It takes the place of any that the k
 With --remove-only it can remove such devices, and do nothing else.`,
 		Example: "  qmesh delegate add helpdesk.key.pub --tag staff --network 'clinic-*' --uses 600 --expires 30d --key admin1.key",
 		Args:    operands("FILE.pub"),
-	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
+	}, func(s *sitting, r *roster.Roster, args []string) (c roster.Change, err error) {
 		public, err := adminkey.ReadPublic(args[0])
 		if err != nil {
 			return c, err
@@ -79,7 +79,7 @@ With --remove-only it can remove such devices, and do nothing else.`,
 		if g.Expires, err = parseExpiry(expires, time.Now()); err != nil {
 			return c, err
 		}
-		g.Networks, err = matchNetworks(r, asLogged(networks))
+		g.Networks, err = matchNetworks(s.view.Saved(), r, asLogged(networks))
 		return roster.Change{Delegate: new(g)}, err
 	})
 	cmd.Flags().StringSliceVar(&g.Tags, "tag", nil, "a `TAG` that its devices may have; repeatable")
@@ -93,8 +93,13 @@ With --remove-only it can remove such devices, and do nothing else.`,
 	return cmd
 }
 
-func matchNetworks(r *roster.Roster, patterns []string) (names []string, err error) {
+// matchNetworks lets a name, but no pattern, stand for a network that only an undecided change makes.
+func matchNetworks(saved, approved *roster.Roster, patterns []string) (names []string, err error) {
 	for _, pattern := range patterns {
+		r := approved
+		if roster.IsPattern(pattern) {
+			r = saved
+		}
 		more, err := r.Matching(pattern)
 		if err != nil {
 			return nil, withNext(fmt.Errorf("no network matches %.70q", pattern), "see 'qmesh devices'")
