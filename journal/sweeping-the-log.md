@@ -56,7 +56,7 @@ In each of these, an accepted entry is on no member's disk, so nobody can tell w
 
 We wrote a limit and an excuse for the first two, and the review refused both. A program could do better: `pending` could show such a change for fresh approval, under a new id.
 The excuse for a stop also covered changes that could be denied, and turned `never-lost` off for the whole run.
-To get past the other two, an opener must leave out a change that nobody can deny, which is a new rule of voting. None of this was built.
+To get past the other two, an opener must leave out a change that nobody can deny, which is a new rule of voting. None of this was built then. [It has been since](bugs/lost-history-hides-a-change.md).
 
 ## The runs since
 

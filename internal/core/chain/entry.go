@@ -22,6 +22,8 @@ const (
 	// ErrFork means that a sealed history conflicts with the accepted one. It
 	// takes more faulty vouchers than the log tolerates.
 	ErrFork wire.Refusal = "fork"
+	// ErrUntraced means that an opener would have to carry a change that may have landed before the history in hand begins.
+	ErrUntraced wire.Refusal = "unknown-fate"
 	// ErrQuota means that an admin has too many objects waiting.
 	ErrQuota wire.Refusal = "over-quota"
 )

@@ -89,9 +89,21 @@ func (l *Ledger) Stranded() (nodes []*Node) {
 // offers holds back an old saved entry until the ledger has fetched the history
 // that shows whether it is needed. Otherwise every receiver would fetch it too.
 func (l *Ledger) offers(n *Node) bool {
-	return n.live() || !n.Saved || n.Header.Slot.Compare(l.head.Header.Slot) > 0 ||
-		!slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.Base+1 < l.state.Floor && l.unsettled(c) })
+	return n.live() || !n.Saved || n.Header.Slot.Compare(l.head.Header.Slot) > 0 || !slices.ContainsFunc(n.Changes, l.untraceable)
 }
+
+// Untraced returns the saved entries that Pending holds back for want of history. This ledger may be their only holder.
+func (l *Ledger) Untraced() (records []Record) {
+	for _, n := range l.nodes {
+		if !l.offers(n) {
+			records = append(records, n.Record())
+		}
+	}
+	return records
+}
+
+// untraceable reports whether a change is older than the history in hand, and not known to have landed.
+func (l *Ledger) untraceable(c roster.Change) bool { return c.Base+1 < l.state.Floor && l.unsettled(c) }
 
 // depth returns the lowest position whose entry is needed to tell the fate of what waits.
 func (l *Ledger) depth() uint64 {

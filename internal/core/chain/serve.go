@@ -197,6 +197,7 @@ func (l *Ledger) Snapshot() Bundle {
 		return l.bundle()
 	}
 	b := l.Pending()
+	b.Records = append(b.Records, l.Untraced()...)
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
 	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
 	spare := l.past(Span{From: max(1, l.state.Floor, top-min(top, lately)), To: depth}, snapshotSpare)
@@ -243,11 +244,6 @@ func (l *Ledger) Export(history bool) Bundle {
 		return l.bundle()
 	}
 	b := l.Snapshot()
-	for _, n := range l.nodes {
-		if !l.offers(n) { // a device that works by files may never get the history, and may be this entry's only holder
-			b.Records = append(b.Records, n.Record())
-		}
-	}
 	if l.certifies() { // certificates come last, and a file may be cut short
 		b.Orders = l.Orders()
 	}

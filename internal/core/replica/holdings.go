@@ -80,6 +80,9 @@ func (r *Replica) holdings() *holdings {
 		return h
 	}
 	*h = holdings{valid: true, pending: r.ledger.Pending()}
+	if untraced := r.ledger.Untraced(); len(untraced) > 0 && r.historyIsLost() { // so that every admin is told of them
+		h.pending.Records = append(h.pending.Records, untraced...)
+	}
 	for i := range h.pending.Records {
 		rec := &h.pending.Records[i]
 		hash := rec.Entry.Header.Hash()
@@ -102,6 +105,21 @@ func (r *Replica) holdings() *holdings {
 	outcomes := r.nameOutcomes(h)
 	h.listing, h.outcomes = r.list(append(h.items, outcomes...)), r.list(outcomes)
 	return h
+}
+
+// historyIsLost reports whether each voucher that this device is linked to has failed to give it the old entries that it wants.
+func (r *Replica) historyIsLost() bool {
+	a := r.ledger.Roster().Authority()
+	lost := len(a.Vouchers) == 1 && a.IsVoucher(r.self)
+	for _, l := range r.links {
+		if a.IsVoucher(l.peer) {
+			if l.dryFor == 0 {
+				return false
+			}
+			lost = true
+		}
+	}
+	return lost
 }
 
 // A listing is some items in order, and their digest.

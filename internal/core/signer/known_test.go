@@ -133,27 +133,3 @@ func TestLimitInFormat3AVoteForARemovalHidesARecovery(t *testing.T) {
 		t.Fatal("the vote is now marked: take this out of the limits")
 	}
 }
-
-func TestAChangeOfUnknownFateStopsTheLogIfAQuorumVotedForItInDifferentEntries(t *testing.T) {
-	w := withApprovals(t, 3, 0)
-	w.stalled = true
-	for _, name := range []string{"lost", "head"} {
-		w.approve(w.mesh, w.propose(1, w.mesh, w.add(name)), 2)
-	}
-	site, other := w.mesh.Clone(), w.mesh.Clone()
-	id := w.propose(1, other, w.add("apart"))
-	w.propose(3, site, w.add("rival"))
-	pull(site, other)
-	w.approve(site, id, 3)
-	w.stalled = false
-	w.seal()
-
-	w.loseHistory(site)
-	for _, admin := range []int{1, 2, 3, 1, 2, 3} {
-		_, _ = w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.add("next")})
-		_ = w.tryApprove(admin, w.mesh, "")
-	}
-	if w.has("next") {
-		t.Fatalf("the log is no longer stopped: take this out of the known issues\n%s", w)
-	}
-}

@@ -21,19 +21,24 @@ import (
 type word struct {
 	byOwner    []signer.Item
 	byRollCall []signer.Doubt
+	// leftOut holds the changes of unknown fate that the owner lets later ones pass.
+	leftOut []signer.Item
 }
 
 func (w word) give(session *signer.Session) {
 	session.NeverSaved(w.byOwner...)
 	session.Clear(w.byRollCall...)
+	session.LeaveOut(w.leftOut...)
 }
 
 func holds(items []signer.Item, one signer.Item) bool {
 	return slices.ContainsFunc(items, func(item signer.Item) bool { return item.Hash() == one.Hash() })
 }
 
-func neverSavedFlag(cmd *cobra.Command, ids *[]string) {
-	cmd.Flags().StringSliceVar(ids, "never-saved", nil,
+func wordFlags(cmd *cobra.Command, neverSaved, leaveOut *[]string) {
+	cmd.Flags().StringSliceVar(leaveOut, "leave-out", nil,
+		"let later changes pass the one with this `ID`, whose fate no device can tell because old entries are lost")
+	cmd.Flags().StringSliceVar(neverSaved, "never-saved", nil,
 		"state that no admin completed the change with this `ID` at any device, so that later changes may go ahead of your vote for it")
 }
 
@@ -65,8 +70,23 @@ func (s *sitting) takeWord(ctx context.Context, ids []string) error {
 	return s.refresh(ctx)
 }
 
+// takeLeaveOut looks up the changes that --leave-out names.
+func (s *sitting) takeLeaveOut(ctx context.Context, ids []string) (err error) {
+	if len(ids) == 0 {
+		return nil
+	}
+	if s.word.leftOut, err = findItems(s.view.Untraced(), ids); err != nil {
+		return fmt.Errorf("--leave-out is only for a change of unknown fate that is in the way: %w", err)
+	}
+	return s.refresh(ctx)
+}
+
 // showWord says what the owner vouches for, and refuses to approve a change and disown it at once.
 func (s *sitting) showWord(d decision) error {
+	for _, item := range s.word.leftOut {
+		s.notef("Leave %s out of the log, though it may never have landed: %s", item.ID, item.Summary)
+		s.notef("    If it is still wanted, propose it afresh.")
+	}
 	for _, item := range s.word.byOwner {
 		if holds(d.approve, item) {
 			return withNext(errors.New("this would approve "+item.ID+", and --never-saved rejects it"), "run 'qmesh reject %s' first", item.ID)

@@ -23,6 +23,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
 	signer.ErrOldRecord:     "wait until every device at which this key has signed has been online, then run 'qmesh recover' and repeat this command",
 	signer.ErrReseat:        "see 'qmesh pending'",
+	chain.ErrUntraced:       "run this at a voucher; if that says the same, run it again with --leave-out and that id",
 	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
 }
 

@@ -84,3 +84,28 @@ func TestAnApproveThatCountsInAFreezeDoesNotFail(t *testing.T) {
 		t.Errorf("frozen: %v; the approval went out: %v; the command says: %v", a.device.Frozen(), sent, err)
 	}
 }
+
+func TestLeaveOutLetsACommandPassAChangeOfUnknownFate(t *testing.T) {
+	a := newApprover(t)
+	p := chain.Proposal{Parent: a.org.Head.Hash, Term: 1, Changes: []roster.Change{a.change}}
+	for range 2 {
+		a.org.Fill(1, 0)
+		p.Unheld = append(p.Unheld, a.org.Head.Hash)
+	}
+	stranded, err := a.device.Draft(p)
+	a.must(err)
+	restored := a.org.Ledger().Export(false)
+	restored.Past, restored.Records = nil, []chain.Record{a.org.Vote(stranded, a.org.Admins[0], a.org.Admins[1])}
+	a.device.Ledger, err = chain.Load(restored, a.org.Scope.Scheme)
+	a.must(err)
+	next := signer.Proposal{Change: roster.Change{Suffix: "next.internal"}}
+	if err := a.sit(a.device).propose(t.Context(), next); !errors.Is(err, chain.ErrUntraced) || !strings.Contains(failureLine(err), "--leave-out") {
+		t.Fatalf("with no word: %v", err)
+	}
+	s := a.sit(a.device)
+	if s.takeLeaveOut(t.Context(), []string{"0123456789ab"}) == nil {
+		t.Error("it takes the word on no change")
+	}
+	a.must(s.takeLeaveOut(t.Context(), []string{a.change.ID().Short()}))
+	a.must(s.propose(t.Context(), next))
+}

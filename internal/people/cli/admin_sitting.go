@@ -118,8 +118,8 @@ func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Re
 // signing makes cmd a command that signs.
 func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
 	var keyFile, log, reason string
-	var neverSaved []string
-	neverSavedFlag(cmd, &neverSaved)
+	var neverSaved, leaveOut []string
+	wordFlags(cmd, &neverSaved, &leaveOut)
 	keyFlag(a.withYes(cmd), &keyFile)
 	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
 	proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name())
@@ -143,7 +143,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
-		if err := s.takeWord(ctx, neverSaved); err != nil {
+		if err := cmp.Or(s.takeWord(ctx, neverSaved), s.takeLeaveOut(ctx, leaveOut)); err != nil {
 			return err
 		}
 		err = s.attending(ctx, func() error { return run(ctx, s, args) })

@@ -258,6 +258,21 @@ func (w *world) lacksHistory(voucher *node) bool {
 	return floor > 0 && (!w.Restores || slices.ContainsFunc(w.members(), holds))
 }
 
+// showsAsUntraced reports whether no member has the history that tells a change's fate, and each shows its effect or warns of it in `pending`.
+// Only a person can say whether it is still wanted then.
+func (w *world) showsAsUntraced(c *roster.Change) bool {
+	id := c.ID()
+	warns := func(note string) bool {
+		return strings.HasPrefix(note, "WARNING") && strings.Contains(note, id.Short())
+	}
+	return w.Restores && !c.OnlyRemoves() && lists.Every(w.members(), func(n *node) bool {
+		if !n.usable() || n.ledger().Fate(id, c.Base, n.view.Head) != chain.Unknown {
+			return false
+		}
+		return n.view.Roster.Reflects(*c) || slices.ContainsFunc(signer.Survey(w.read(n)).Notes, warns)
+	})
+}
+
 // seatsAWaitingVoucher reports whether an entry has made a voucher of a restored device, which now waits for the runbook in its turn.
 func (w *world) seatsAWaitingVoucher(e *entry) bool {
 	seated := lists.Without(e.roster.Authority().Vouchers, e.parent.roster.Authority().Vouchers)

@@ -79,10 +79,10 @@ func TestSeedsWithRestoresThatOnceFailed(t *testing.T) {
 }
 
 // In each, no member has an accepted entry that shows whether a change has landed.
-func TestKnownIssueLostHistoryLosesAChangeOrStopsTheLog(t *testing.T) {
-	for seed, broken := range map[uint64]Promise{130013824: NeverLost, 140000502: Recovers, 130013405: Recovers} {
-		if r := runRestores(seed, nil); r.Failure == nil || r.Failure.Promise != broken {
-			t.Errorf("seed %d no longer breaks %s (%v): take it out of the known issues", seed, broken, r.Failure)
+func TestLostHistoryHidesNoChangeAndDoesNotStopTheLog(t *testing.T) {
+	for _, seed := range []uint64{130013824, 140000502, 130013405} {
+		if r := runRestores(seed, nil); r.Failure != nil {
+			t.Errorf("seed %d: %v", seed, r.Failure)
 		}
 	}
 }
