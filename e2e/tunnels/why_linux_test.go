@@ -2,6 +2,7 @@ package tunnels
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -192,6 +193,22 @@ func TestWhyKnowsWhatStatusKnowsOfASubnet(t *testing.T) {
 	if out := laptop.Qmesh("why", "192.168.1.9:104"); strings.Contains(out, "can reach") {
 		t.Errorf("another machine was taken for the box:\n%s", out)
 	}
+}
+
+func TestWhyKnowsThatNoRuleAppliesOnOneLAN(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop, wiring := m.Join("laptop", "clinic"), ns.NewSwitch(t)
+	m.Gateway.Plug(wiring, "192.168.1.1/24").Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
+	laptop.Plug(wiring, "192.168.1.50/24")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Change("rules", "add", "clinic", "any -> any icmp")
+	ns.Eventually(t, "the other way", func() error {
+		if out := laptop.Qmesh("why", "192.168.1.9:104"); !strings.Contains(out, "may get there by another") || !strings.Contains(out, "where no rule applies") {
+			return errors.New(out)
+		}
+		return nil
+	})
 }
 
 func TestWhyKnowsThatARemovedGatewaysSubnetIsClosed(t *testing.T) {

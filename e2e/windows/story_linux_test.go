@@ -168,7 +168,7 @@ func (s *story) restartOutOfTouch() {
 	s.mesh.Sign(0, "remove", "tablet")
 	s.mesh.Sign(1, "remove", "tablet")
 	rig.PasteOnPage(s.page, s.mesh.Gateway.Qmesh("order", "tablet"))
-	s.page.See("Done", "has cut off tablet")
+	s.page.See("has cut off tablet", "has not confirmed") // since the gateway is off
 	before := s.await("a lease", rig.LeaseValid)
 	s.run(program, "service", "stop")
 	rig.WantText(s.t, s.run(program, "status", "--json"), `"running":false`)

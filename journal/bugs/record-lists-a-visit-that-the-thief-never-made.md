@@ -5,4 +5,4 @@
 - **Cause.** The gateway's "host unreachable" was filed as the reply in an ICMP flow, which the thief would then have opened.
 - **Fix.** An ICMP error is filed as its sender's.
 - **Cost.** None.
-- **Test.** `TestAnICMPErrorIsNoCallByItsReceiver` in `internal/core/policy`.
+- **Test.** `TestAnICMPErrorIsNobodysCall` in `internal/core/policy`.

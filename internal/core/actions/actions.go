@@ -174,10 +174,13 @@ func (l *lister) edit(e roster.MemberEdit) {
 	each(l, "untag", e.Key, e.Untag)
 	each(l, "tag", e.Key, e.Tag)
 	each(l, "remove-route", e.Key, e.DropRoutes)
-	if e.Standby != nil {
-		l.device("add-standby", e.Key, Action{Gateway: e.Standby.Gateway, Routes: e.AddRoutes})
-	} else {
+	switch {
+	case e.Standby == nil:
 		each(l, "add-route", e.Key, e.AddRoutes)
+	case len(e.AddRoutes) == 0: // the pairing only says which pair ends
+		l.device("add-standby", e.Key, Action{})
+	default:
+		l.device("add-standby", e.Key, Action{Gateway: e.Standby.Gateway, Routes: e.AddRoutes})
 	}
 	if e.Via != (wire.Key{}) {
 		l.device("move-phone", e.Key, Action{Gateway: e.Via})

@@ -2,6 +2,7 @@ package actions
 
 import (
 	"encoding/json"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -53,6 +54,14 @@ func TestEveryFieldWithAnEffectIsAnAction(t *testing.T) {
 	check(reflect.TypeFor[roster.MemberEdit](), func(v reflect.Value) roster.Change {
 		return roster.Change{Edit: []roster.MemberEdit{v.Interface().(roster.MemberEdit)}}
 	})
+}
+
+func TestAWithdrawnStandbyHasNoGateway(t *testing.T) {
+	edit := roster.MemberEdit{Key: [32]byte{1}, DropRoutes: []netip.Prefix{chaintest.Subnet(1)}, Standby: &roster.Pairing{Gateway: [32]byte{2}}}
+	all := Of(roster.Empty(), new(roster.Authority), &roster.Change{Edit: []roster.MemberEdit{edit}}, nil)
+	if len(all) != 2 || !reflect.DeepEqual(all[1], Action{Type: "add-standby", Key: edit.Key}) {
+		t.Errorf("%+v", all)
+	}
 }
 
 func TestWhatWasNotDoneIsMarked(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 // An Explanation says why one end can or cannot reach another.
 type Explanation struct {
 	Allowed bool
+	// ByLAN means that a flow which is not allowed may reach the same gateway at its address in a subnet.
+	ByLAN bool
 	// Steps ends at the first that fails.
 	Steps []Step
 	// From, To and Service are the flow, as far as it was understood. A zero Service is any traffic.
@@ -197,6 +199,7 @@ func (e *Explanation) rule(v *view.View, now clock.Time, from, to End, proto str
 	grant, ok := findGrant(r, from, to, inForce)
 	for _, lan := range slices.Backward(LANs(r, to)) {
 		if side, leads := findGrant(r, from, lan, inForce); leads && !ok {
+			e.ByLAN = true
 			return e.add(topic, false, "no rule allows %s from %s to the mesh address of %s, but it may get in at that gateway's own address in %s: %s", what, from, to, lan.Hosts, side.describe(r))
 		}
 	}

@@ -237,8 +237,12 @@ func (p *Pass) related(h *header, packet []byte, from, to End) wire.Refusal {
 	if refusal != "" || target.Member != from.Member && (!MayCarry(p.view.Roster, from.Member.Key, target) || from.Routed()) {
 		return ErrUnrelated
 	}
-	for _, f := range []*flow{p.flow(quoted.tuple, to, target), p.flow(quoted.reverse(), target, to)} {
+	openings := [2]tuple{quoted.tuple, quoted.reverse()}
+	for i, f := range []*flow{p.flow(openings[0], to, target), p.flow(openings[1], target, to)} {
 		if f != nil && f.allowed {
+			if target == from { // a gateway's error about another machine is the gateway's own packet
+				h.about, h.reply, h.served = openings[i].service(), i == 0, f.served
+			}
 			if !h.intoSubnet {
 				h.alias = f.alias
 			}

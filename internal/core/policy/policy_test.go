@@ -352,6 +352,16 @@ func TestExplainNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestExplainNamesAWayToAGatewayThroughItsSubnet(t *testing.T) {
+	s := newSite(t, "laptop")
+	s.rules("north", "any -> 192.168.7.0/28 tcp/22")
+	for port, open := range map[uint16]bool{22: true, 23: false} {
+		if why := NewGate().Explain(&s.view, s.now, "laptop", "gateway", "", port); why.Allowed || why.ByLAN != open {
+			t.Errorf("port %d: %+v", port, why)
+		}
+	}
+}
+
 func TestBadRules(t *testing.T) {
 	r := newSite(t, "laptop").view.Roster
 	for _, text := range []string{"", "any -> any", "any <- any any", "any -> network:north any", "tag: -> any any", "tag:a,tag:b -> any any",

@@ -12,7 +12,9 @@ type Usage struct {
 
 func (h *header) usage() Usage {
 	u := Usage{Src: h.src, Dst: h.dst, Service: h.service(), Reply: h.reply, Answered: h.served}
-	if h.reply {
+	if h.about != (Service{}) {
+		u.Service = h.about
+	} else if h.reply {
 		u.Service = h.reverse().service()
 	}
 	return u

@@ -57,6 +57,12 @@ func AddGap(gaps []Gap, g Gap) []Gap {
 	return slices.Delete(gaps, same[1], same[1]+1)
 }
 
+// MayBeJoined reports whether one of some gaps may stand for several, with times between them that the journal covers.
+func MayBeJoined(gaps []Gap, g Gap) bool {
+	same := slices.DeleteFunc(slices.Clone(gaps), func(other Gap) bool { return other.Cause != g.Cause })
+	return len(same) >= gapsByCause && same[0] == g
+}
+
 // A Statement is one device's signed word on all that its journal holds about a removed key.
 type Statement struct {
 	_      struct{} `cbor:",toarray"`

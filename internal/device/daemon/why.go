@@ -101,6 +101,7 @@ func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, erro
 	g := d.explain(q)
 	switch {
 	case !g.Allowed:
+		g.describeOtherWays()
 	case g.why.From.Member == g.why.To.Member:
 		g.doubt("path", "that traffic does not cross the mesh")
 	case d.tunnel == nil && g.why.Crosses(d.View().Self):

@@ -21,6 +21,18 @@ func (g *diagnosis) describeWay(key wire.Key, answering bool) {
 	}
 }
 
+// describeOtherWays follows a refusal, which does not settle a flow that may never meet that check.
+func (g *diagnosis) describeOtherWays() {
+	if g.why.ByLAN {
+		g.Reach = api.ReachUnknown
+	}
+	routed := g.why.Target.IsValid() && g.why.To.Routed()
+	if routed && g.tunnel != nil && g.fromHere() && g.tunnel.Prober().Diverts(g.why.Target) {
+		g.Reach = api.ReachUnknown
+		g.doubt("path", "this machine sends packets for %s to a local network, where no rule applies, so whatever has that address there may answer", g.why.Target)
+	}
+}
+
 // silence says nothing of a flow between two others, which may be cut off together.
 func (g *diagnosis) silence(format, name string) {
 	if g.why.Crosses(g.View().Self) {

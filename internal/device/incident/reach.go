@@ -128,8 +128,16 @@ func NewGap(g visits.Gap) Gap {
 	return Gap{g.Cause.String(), account.Instant(g.From), account.Instant(g.Until)}
 }
 
+// StoppedAtTimes is the cause of a gap that joins several stops, between which the daemon ran.
+const StoppedAtTimes = "stopped-at-times"
+
 // Why says what the device did during a gap.
-func (g Gap) Why() string { return cmp.Or(gapWords[g.Cause], "its daemon was stopped") }
+func (g Gap) Why() string {
+	if g.Cause == StoppedAtTimes {
+		return "its daemon was stopped for some or all of that time"
+	}
+	return cmp.Or(gapWords[g.Cause], "its daemon was stopped")
+}
 
 // holder names the member at a mesh address. The log gives each address out once, and forgets whose it was at a removal.
 func holder(r *roster.Roster, address visits.Address) string {

@@ -104,7 +104,11 @@ func selectVisits(v *view.View, journal visits.Journal, q VisitQuery) (Visits, e
 	slices.Sort(found.OwnerUnknown)
 	for _, g := range journal.Gaps {
 		if q.touches(g.From, g.Until) {
-			found.Gaps = append(found.Gaps, incident.NewGap(g))
+			gap := incident.NewGap(g)
+			if g.Cause == visits.Stopped && visits.MayBeJoined(journal.Gaps, g) {
+				gap.Cause = incident.StoppedAtTimes
+			}
+			found.Gaps = append(found.Gaps, gap)
 		}
 	}
 	return found, nil

@@ -9,8 +9,10 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/core/visits"
+	"qmesh/internal/device/incident"
 )
 
 func TestEachCallIsListedOnceAndAForgottenOwnerIsNamed(t *testing.T) {
@@ -34,5 +36,17 @@ func TestEachCallIsListedOnceAndAForgottenOwnerIsNamed(t *testing.T) {
 	from, stranger := lists.Map(found.Visits, func(v Visit) string { return v.From }), wire.Key{7}.Short()
 	if err != nil || !slices.Equal(from, []string{"192.168.1.9 via gateway", "phone", stranger}) || !slices.Equal(found.OwnerUnknown, []string{stranger}) {
 		t.Fatal(from, found.OwnerUnknown, err)
+	}
+}
+
+func TestJoinedStopsDoNotSayThatTheDaemonWasStoppedThroughout(t *testing.T) {
+	var journal visits.Journal
+	for i := range int64(4) {
+		journal.Gaps = visits.AddGap(journal.Gaps, visits.Gap{Cause: visits.Stopped, From: 1000 + 9000*i, Until: 2000 + 9000*i})
+	}
+	found, err := selectVisits(&view.View{Roster: roster.Empty()}, journal, VisitQuery{})
+	causes := lists.Map(found.Gaps, func(g incident.Gap) string { return g.Cause })
+	if err != nil || !slices.Equal(causes, []string{incident.StoppedAtTimes, "stopped", "stopped"}) {
+		t.Error(causes, err)
 	}
 }

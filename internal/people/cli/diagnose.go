@@ -146,6 +146,8 @@ func parseFlow(text string) (api.WhyQuery, error) {
 
 func (a *app) printExplanation(from, to string, e api.Explanation) {
 	switch {
+	case !e.Allowed && e.Reach == api.ReachUnknown:
+		a.printf("%s cannot reach %s that way, but may get there by another", from, to)
 	case !e.Allowed:
 		a.printf("%s cannot reach %s", from, to)
 	case e.Reach == api.ReachSeen:

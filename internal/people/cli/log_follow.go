@@ -28,11 +28,7 @@ func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, ex
 			q.From = first[0].Position
 		}
 	}
-	err := audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions, Older: exact}, after,
+	return audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions, Older: exact}, after,
 		func(e api.Entry) error { return report(a, e, func() { a.printLog([]api.Entry{e}, false) }) },
 		func(error) { a.notef("The daemon does not answer. This goes on when it does.") })
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"golang.org/x/term"
@@ -26,6 +27,30 @@ func writeLine(w io.Writer, format string, args ...any) {
 	_, _ = fmt.Fprintln(w, safe(fmt.Sprintf(format, args...)))
 }
 
+// A checkedWriter remembers its first failure, so that a command can print without checking each line.
+type checkedWriter struct {
+	io.Writer
+	failure atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	n, err := w.Writer.Write(data)
+	if err != nil {
+		w.failure.CompareAndSwap(nil, new(fmt.Errorf("writing the result: %w", err)))
+	}
+	return n, err
+}
+
+func (w *checkedWriter) err() error {
+	if w == nil {
+		return nil
+	}
+	if failure := w.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
 // safe is applied to everything that is printed.
 var safe = view.Escape
 
@@ -33,7 +58,7 @@ var safe = view.Escape
 func report[T any](a *app, v T, text func()) error {
 	if !a.json {
 		text()
-		return nil
+		return a.results.err()
 	}
 	return json.NewEncoder(a.Stdout).Encode(v)
 }
@@ -93,6 +118,9 @@ func (t *table) flush() {
 
 // terminal returns the descriptor of a stream, if it is a terminal.
 func terminal[S any](stream S) (fd int, ok bool) {
+	if w, checked := any(stream).(*checkedWriter); checked {
+		return terminal(w.Writer)
+	}
 	f, ok := any(stream).(*os.File)
 	if !ok {
 		return 0, false

@@ -59,7 +59,7 @@ func Run(ctx context.Context, env Env, args ...string) int {
 	root := a.rootCommand()
 	root.SetArgs(shieldWrapped(args))
 	cmd, err := root.ExecuteContextC(ctx)
-	switch {
+	switch err = cmp.Or(err, a.results.err()); {
 	case err == nil:
 		return 0
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
@@ -87,18 +87,21 @@ type app struct {
 	json    bool   // --json was given
 	yes     bool   // --yes was given
 	started bool   // the arguments were well formed
+	// results is the standard output.
+	results *checkedWriter
 	// verified is the last snapshot that the command has checked for signing.
 	verified verifiedSnapshot
 }
 
 func newApp(env Env) *app {
 	env.Stdin = cmp.Or[io.Reader](env.Stdin, strings.NewReader(""))
-	env.Stdout = cmp.Or(env.Stdout, io.Discard)
 	env.Stderr = cmp.Or(env.Stderr, io.Discard)
 	if env.Getenv == nil {
 		env.Getenv = func(string) string { return "" }
 	}
-	return &app{Env: env}
+	results := &checkedWriter{Writer: cmp.Or(env.Stdout, io.Discard)}
+	env.Stdout = results
+	return &app{Env: env, results: results}
 }
 
 func (a *app) rootCommand() *cobra.Command {

@@ -190,6 +190,9 @@ func (f Facts) progress(s Subject, listed func() []signer.Item) Change {
 	i := slices.IndexFunc(f.Queue, isIt)
 	if i >= 0 {
 		c.Signed, c.Needs = f.Queue[i].Signed, f.Queue[i].Needs
+		if o := f.Queue[i].Order; o != nil && o.Decides {
+			c.Signed, c.Needs = o.Signed, o.Needs
+		}
 	}
 	removes := s.Change.OnlyRemoves() || s.Change.Warrant != nil && s.Change.OnlyAsksToRemove()
 	switch {

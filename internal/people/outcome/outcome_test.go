@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"qmesh/internal/core/actions"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -63,6 +64,19 @@ func TestARemovalIsDoneOnlyOnTheWordOfOthers(t *testing.T) {
 	f.Alone = true
 	want(t, f, removal, false, Unconfirmed, Pending)
 	want(t, f, removal, true, Accepted, Done)
+}
+
+func TestARemovalsSignersAreThoseOfItsOrder(t *testing.T) {
+	s := newStory()
+	removal, f := s.subject(s.Remove("clinic-1-device-1")), s.facts()
+	if _, err := f.Ledger.Add(chain.Bundle{Log: s.Scope.Log, Orders: []chain.Order{s.Order(removal.Change.Remove, s.Admins[0])}}); err != nil {
+		t.Fatal(err)
+	}
+	f.Queue = signer.Survey(f.Ledger).Waiting
+	f.Queue[0].Signed, removal.ID = nil, f.Queue[0].Hash() // as when that admin has left its vote to an agent
+	if c := f.Judge([]Subject{removal}).Changes[0]; len(c.Signed) != 1 || c.Stage != Waiting {
+		t.Errorf("%+v", c)
+	}
 }
 
 func TestARejectionIsDoneOnlyOnTheWordOfOthers(t *testing.T) {

@@ -91,6 +91,12 @@ func connect(dial func() (net.Conn, error)) Trial {
 	return Rejected
 }
 
+// Diverts reports whether this machine sends its programs' packets for an address elsewhere than into the tunnel.
+func (p *Prober) Diverts(to netip.Addr) bool {
+	trial, tunnelled := p.checkRoute(to)
+	return p.cfg.Userspace == nil && trial == Diverted && !tunnelled
+}
+
 // checkRoute asks the kernel which of its addresses it would send from. That sends nothing.
 func (p *Prober) checkRoute(to netip.Addr) (trial Trial, ok bool) {
 	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
