@@ -50,8 +50,12 @@ func TestAReplicaThatLagsRemovesNobody(t *testing.T) {
 		w.want(w.at("b", "zoe=9", "later=6*"), "ann: left", "sam: left-or-source-behind")
 	})
 	t.Run("that has not heard of a first day", func(t *testing.T) {
-		w := hired(t)
-		w.want(w.at("a", "ann=1", "zoe=9", "-sam=5"), "sam: left-or-source-behind")
+		w := newWorld(t, "sam")
+		w.want(w.at("a", "zoe=9"), "sam: never-in-directory")
+		disabled := w.at("a", "zoe=9", "-sam=5*")
+		w.want(disabled, "sam: not-started")
+		w.want(w.at("a", "zoe=9", "sam=5*"))
+		w.want(disabled, "sam: left-or-source-behind")
 	})
 	t.Run("but any replica will do after a week", func(t *testing.T) {
 		w := hired(t)
@@ -62,6 +66,55 @@ func TestAReplicaThatLagsRemovesNobody(t *testing.T) {
 		w := hired(t)
 		w.want(w.at("a", "ann=1", "zoe=9", "-sam=5*"), "sam: left")
 	})
+}
+
+func TestAnAccountExpiresUnlessAReplicaMayLackItsExtension(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, extension := range map[string]func(time.Time) time.Time{
+		"none":     nil,
+		"a month":  func(end time.Time) time.Time { return end.Add(30 * day) },
+		"for good": func(time.Time) time.Time { return time.Time{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, want := newWorld(t, "locum"), "locum: left"
+			end := w.now.Add(day)
+			read := func(replica, row string, end time.Time) List {
+				l := w.at(replica, row, "zoe=9")
+				l.Accounts[0].Entry.Ends = end
+				return l
+			}
+			old, expired := read("b", "locum=1", end), read("b", "-locum=1", end)
+			if w.want(read("a", "locum=1*", end)); extension != nil {
+				w.want(old)
+				w.want(read("a", "locum=1", extension(end)))
+				old.Accounts[0].Entry.Changed = w.now // by a sign-in there
+				w.want(old)
+				expired.Accounts[0].Entry.Changed, want = w.now, "locum: left-or-source-behind"
+			}
+			w.now = end
+			w.want(expired, want)
+		})
+	}
+}
+
+func TestAServerThatIsOlderThanTheDeviceDoesNotRemoveIt(t *testing.T) {
+	for name, rows := range map[string][]string{"disabled": {"-cat=1*", "zoe=9"}, "deleted": {"zoe=9"}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.want(w.at("a", "cat=1", "zoe=9"))
+			l := w.at("a", rows...)
+			w.now = w.now.Add(time.Hour)
+			w.give("cat", "ward") // who is back, as only another replica knows
+			w.want(l, "cat: left-or-source-behind")
+		})
+	}
+}
+
+func TestADeviceThatNoListHasShownWithItsOwnerMayBeANewcomers(t *testing.T) {
+	w := newWorld(t)
+	w.want(w.file("owner,account id\nann,1\nzoe,9\n"))
+	w.give("ann", "ward") // a namesake, who then marries
+	w.want(w.file("owner,account id\nmarried,2\nzoe,9\n"), "ann: left-or-source-behind")
 }
 
 func TestAnAccountThatALaggingReplicaBringsBackVouchesForNoNewDevice(t *testing.T) {

@@ -2,12 +2,17 @@ package staff
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
+
+	"qmesh/internal/base/lists"
 )
 
 // replicationTakes is how long one replica may lack what another has. Active Directory's default between two sites is 3 hours.
 const replicationTakes = 7 * 24 * time.Hour
+
+const never stamp = math.MaxInt64
 
 // A sighting is what servers have shown of an account that keeps its devices.
 type sighting struct {
@@ -27,13 +32,12 @@ func (s *sighting) note(e Entry, altered bool, now stamp) {
 		return
 	}
 	changed, ends := stampOf(e.Changed), stampOf(e.Ends)
-	switch extended := s.Ends != 0 && (ends == 0 || ends > s.Ends); {
-	case s.Since == now:
-	case altered || extended:
+	switch longer := cmp.Compare(cmp.Or(ends, never), cmp.Or(s.Ends, never)); {
+	case altered, longer > 0:
 		s.Since, s.On = now, nil
 	case s.Changed == 0:
 		s.Since = min(now, cmp.Or(changed, now))
-	case changed < s.Changed && ends < s.Ends: // a replica that lacks the extension
+	case longer < 0 && (changed < s.Changed || !s.heardBy([]string{e.Replica}, now)): // The replica may lack an extension.
 		return
 	}
 	s.Made, s.Changed, s.Ends = cmp.Or(s.Made, stampOf(e.Made)), max(s.Changed, changed, 1), ends
@@ -42,6 +46,11 @@ func (s *sighting) note(e Entry, altered bool, now stamp) {
 	} else if !slices.Contains(s.On, e.Replica) {
 		s.On = append(slices.Clip(s.On), e.Replica)
 	}
+}
+
+// heardBy reports whether one of some replicas must know that the account is in use.
+func (s *sighting) heardBy(replicas []string, now stamp) bool {
+	return s.Since == 0 || now.since(s.Since) > replicationTakes || len(lists.Among(replicas, s.On)) > 0
 }
 
 // endedBy reports whether the account was going to expire by some time.
@@ -73,11 +82,10 @@ func (r *register) reading(l List) reading {
 // mayLag reports whether the servers that lack an account, or have it disabled, may only be behind one that had it in use.
 func (r reading) mayLag(p *person) bool {
 	s := p.Seen
-	heard := slices.ContainsFunc(r.replicas, func(replica string) bool { return slices.Contains(s.On, replica) })
 	switch {
 	case len(r.replicas) == 0, p.State != absent && s.endedBy(r.now):
 		return false
-	case !heard && s.Since != 0 && r.now.since(s.Since) <= replicationTakes:
+	case !s.heardBy(r.replicas, r.now):
 		return true
 	case p.State == absent: // The same machine may have been restored, or be one of several behind a balancer.
 		return byArrival(r.newest, p) < 0
