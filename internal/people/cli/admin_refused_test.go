@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
@@ -14,6 +17,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
+	"qmesh/internal/people/outcome"
 )
 
 // An approver is the second of three admins, at a device where the first has proposed a change.
@@ -108,4 +112,25 @@ func TestLeaveOutLetsACommandPassAChangeOfUnknownFate(t *testing.T) {
 	}
 	a.must(s.takeLeaveOut(t.Context(), []string{a.change.ID().Short()}))
 	a.must(s.propose(t.Context(), next))
+}
+
+// A dyingService stops as it is handed signatures.
+type dyingService struct{ api.Service }
+
+func (dyingService) Import(context.Context, []byte) (api.Outcome, error) {
+	return api.Outcome{}, api.ErrNotRunning
+}
+
+func (dyingService) Export(context.Context, api.What) ([]byte, error) { return nil, api.ErrNotRunning }
+
+func TestAnApprovalThatTheRecordKeepsIsNotCalledFailed(t *testing.T) {
+	a := newApprover(t)
+	s := a.sit(a.device)
+	s.svc, s.loaded = dyingService{s.svc}, time.Now().Add(time.Hour) // so that it does not look again before signing
+	f := s.withFollowUp(new(cobra.Command))
+	f.json = true
+	err := f.conclude(t.Context(), s, s.decide(t.Context(), decision{approve: s.view.Survey().Waiting}))
+	if !errors.Is(err, api.ErrNotRunning) || f.report.State != outcome.Untold {
+		t.Errorf("the state is %q, with: %v", f.report.State, err)
+	}
 }

@@ -59,6 +59,8 @@ type sitting struct {
 	reason string
 	// asked means that the sitting has come as far as its prompt.
 	asked bool
+	// undelivered means that the key's record holds the owner's decision, and the device may not.
+	undelivered bool
 	// mostNamed bounds the devices that a warning lists, unless it is 0.
 	mostNamed int
 	// subjects are the changes whose outcome is the command's, and began the position that was accepted at its start.
@@ -340,6 +342,10 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if errors.Is(err, api.ErrUnsaved) {
 		s.tellUnsaved(d)
 	}
+	if s.undelivered = err != nil && s.undelivered; s.undelivered {
+		s.trackItems(d.approve, false)
+		s.trackItems(d.reject, true)
+	}
 	if err != nil {
 		return err
 	}
@@ -409,6 +415,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	if errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder) {
 		err = nil // the log got there first
 	}
+	s.undelivered = s.undelivered || err != nil
 	if errors.Is(err, wire.ErrMalformed) { // this key has seen the switch to a format that the daemon cannot read
 		return result, outcome, withNext(err, "the signatures are kept; upgrade this device's daemon, and run this again")
 	}

@@ -86,6 +86,10 @@ func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error 
 		f.patience -= agentPatience - s.haste
 	}
 	err := f.look(ctx, s)
+	if ended != nil && s.undelivered { // an agent or a later command hands it over, so it has not failed for good
+		f.report.State, f.report.Error, f.report.Reason = outcome.Untold, failureLine(ended), wire.Reason(ended)
+		return ended
+	}
 	if ended != nil && (!unanswered || !f.waits()) {
 		if !unanswered {
 			f.report.State = outcome.Failed
