@@ -134,7 +134,7 @@ func (s *Session) onceRefused(item Item) bool {
 	return s.opposed(&named{Change: &c}, func(words []chain.Withdrawal) bool {
 		for ended, then := range s.Ledger.Predecessors() {
 			words = lists.Filter(words, func(w chain.Withdrawal) bool { return w.Position < ended })
-			if len(words) == 0 {
+			if len(words) == 0 && (item.orderOnly || c.Base >= ended) {
 				break
 			}
 			if len(words)+safety.Retired(then.Authority, now) >= then.Authority.K {

@@ -82,7 +82,8 @@ func (s *Signer) readConsent() {
 			continue
 		}
 		// A change older than the history in hand may have landed unseen, and must not land twice.
-		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.TurnedDown(id) && !s.givenUnderMore(&a.Change, id)
+		lapsed := s.TurnedDown(id) && (!s.asked[id] || !s.PerhapsTurnedDown(id)) || s.givenUnderMore(&a.Change, id)
+		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !lapsed
 		if open || a.Change.OnlyRemoves() {
 			s.approved[id], s.wantsReseat = a, s.wantsReseat || a.Reseat
 			for _, key := range a.Change.Remove {
