@@ -17,7 +17,7 @@ The memory is a file beside the delegate's key. The log was no place for it: it 
 A lost memory fails safe for care, and silently keeps whoever left meanwhile. Refusing to start without one would have needed a flag at every first run, which a timer would then carry for ever.
 One rule covers it: **the admins hear of each owner whom the directory has never had.** That also catches a restored memory, and a helpdesk's typing mistake, which keeps a leaver just as well.
 
-Disabled accounts hid a trap. Active Directory's accounts are often made, disabled, before a first day, and the laptop is enrolled that week. So an account that appears disabled has not left. The first run cannot know, and takes those that own devices for leavers, under the limits.
+Disabled accounts hid a trap. Active Directory's accounts are often made, disabled, before a first day, and the laptop is enrolled that week. So an account that appears disabled has not left. The first run cannot know, and [now asks a person](evidence-of-leaving.md).
 
 ## Names
 
@@ -107,4 +107,4 @@ It asks only if an account came in the run in which the person went, and ids do 
 - **The cost.** A weekly file with neither ids nor a column that marks leavers needs a person in most weeks, and a leaver stays in until then, under a standing alert.
 - **Refusing the whole plan** was less code, but would hold up the removal of people whose accounts are plainly disabled.
 - **A wrong first version** left those devices out of the shares. One new row then let a lost clinic pass for twenty questions, and an older test caught that.
-- **What stays.** An export that lists someone under both names for one run, and then drops the old one, looks like a hire and then a leaver.
+- **What it missed.** An export that lists someone under both names for one run looked like a hire and then a leaver, until [the question covered 30 days](evidence-of-leaving.md).

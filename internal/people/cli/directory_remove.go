@@ -53,7 +53,8 @@ func (y *staffSync) removable(ctx context.Context) (func(wire.Key) error, error)
 		} else if key == status.Key {
 			return errors.New("this sync runs on it")
 		}
-		if err := r.CheckScope(&roster.Change{Remove: []wire.Key{key}, Warrant: warrant}); err != nil {
+		c := &roster.Change{Remove: []wire.Key{key}, Warrant: warrant}
+		if err := cmp.Or(r.CheckScope(c), r.CheckDesks(c)); err != nil {
 			return errors.New(strings.TrimPrefix(err.Error(), roster.ErrUndelegated.Error()+": "))
 		}
 		return nil
