@@ -90,3 +90,20 @@ func TestAnAdminsDeskIsBeyondADelegate(t *testing.T) {
 		}
 	}
 }
+
+// The log keeps the order of its queue, so a revocation cannot overtake a request that the agents have approved.
+func TestKnownIssueAQueuedRequestLandsAfterItsRevocationIsDecided(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	undecided := h.propose(1, h.mesh, h.edit("server", roster.MemberEdit{Owner: new("cat")}))
+	h.ask(h.hire("intruder"))
+	h.serve(1, 2, 3, 4, 5)
+	h.enact(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}})
+	if _, in := h.mesh.Roster().ByName("intruder"); in {
+		t.Fatal("the request did not wait")
+	}
+	h.approve(h.mesh, undecided, 2, 3, 4, 5)
+	h.serve(everyAgent...)
+	if _, in := h.mesh.Roster().ByName("intruder"); !in {
+		t.Error("the request is void now, so turn this test round and take the issue off the list")
+	}
+}
