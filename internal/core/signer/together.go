@@ -67,6 +67,8 @@ type Seals struct {
 	lost   func(wire.Key) bool
 	names  *roster.Roster
 	beside []Item
+	// barred holds the devices that the change would seat, and that are cut off already.
+	barred []wire.Key
 	// format is the one that they must say that they read, or 0.
 	format uint64
 }
@@ -85,14 +87,19 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 		for _, key := range item.Change().Remove {
 			lost[key] = true
 		}
-		if !item.Approved {
+		// An undecided change of vouchers holds up no removal, since one stolen key can propose it. Its approvers judge it beside that removal.
+		if yields := !changesVouchers(&c) && changesVouchers(new(item.Change())) && !item.Settled(); !item.Approved && !yields {
 			next, _ := stages[len(stages)-1].Apply(item.Change())
 			stages = append(stages, next)
 		}
 	}
+	if changesVouchers(&c) {
+		stages = append(s.earliest(&c), stages...)
+	}
 	maps.Copy(lost, lists.Set(s.Ledger.BarredKeys()))
 	accepted := s.Head.Roster
 	seals := Seals{names: own, beside: beside, lost: func(key wire.Key) bool { return lost[key] || safety.Removed(accepted, key) }}
+	seals.barred = lists.Filter(c.AddVouchers, s.Ledger.Barred)
 	seals.format = s.SwitchedFormat(stages[len(stages)-1])
 	// An order bites before its entry is sealed, so the vouchers from before must do without the device.
 	for _, r := range append([]*roster.Roster{s.Head.Roster, s.Tip.Roster}, stages...) {
@@ -107,6 +114,25 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 		}
 	}
 	return seals
+}
+
+// earliest returns the rosters on which a change lands if nothing behind it goes first: after all that is
+// ahead of it, or after only the decided part of that, since the rest may yet be rejected.
+func (s *Session) earliest(c *roster.Change) []*roster.Roster {
+	id, decided, all := ID(c), s.Tip.Roster, s.Tip.Roster
+	for _, item := range s.Beside() {
+		other := item.Change()
+		if item.id == id {
+			break
+		}
+		if !changesVouchers(&other) && !slices.ContainsFunc(other.Add, func(m roster.Member) bool { return slices.Contains(c.AddVouchers, m.Key) }) {
+			continue
+		}
+		if all, _ = all.Apply(other); item.Settled() {
+			decided, _ = decided.Apply(other)
+		}
+	}
+	return []*roster.Roster{decided, all}
 }
 
 // FirstAgainst returns the Seals that an admin must ask about before it signs an item: those of a removal that does not wait
@@ -140,6 +166,9 @@ func (s Seals) Vouchers() (keys []wire.Key) {
 
 // Check refuses a change that leaves any of the sets short of its quorum. If answers is nil, every voucher is taken to.
 func (s Seals) Check(answers func(wire.Key) bool) error {
+	if len(s.barred) > 0 {
+		return fmt.Errorf("%w: %s is cut off, and must not become a voucher; reject this change", roster.ErrRemoved, DeviceName(s.names, s.barred[0]))
+	}
 	for _, a := range s.sets {
 		left := slices.DeleteFunc(slices.Clone(a.Sealers()), s.lost)
 		var silent []string
