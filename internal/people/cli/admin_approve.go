@@ -112,6 +112,7 @@ A removal takes effect the moment enough admins have approved it, whatever else
 is waiting. So --all asks about the removals and signs them before it looks at the
 rest. The id of a report signs the removal that it asks for. --all covers no report.`,
 		Example: "  qmesh approve 4be1c07a92d3 --key admin2.key\n  qmesh approve --all --key admin2.key",
+		PreRun:  a.verified.hurry,
 		Args: func(_ *cobra.Command, ids []string) error {
 			if all == (len(ids) > 0) {
 				return errors.New("give either the ids of changes or --all")
@@ -126,6 +127,9 @@ rest. The id of a report signs the removal that it asks for. --all covers no rep
 		}
 		if all {
 			return s.approveAll(ctx)
+		}
+		if err := s.readForIDs(ctx, ids); err != nil {
+			return err
 		}
 		items, err := s.find(ctx, ids)
 		if err != nil {
