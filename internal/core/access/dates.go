@@ -13,7 +13,8 @@ import (
 
 // No seal says when it was made, and an order takes effect before any entry holds it. So the evidence gives each a span:
 //
-//   - An entry took effect after the vote that made its quorum.
+//   - An entry took effect after the vote that made its quorum, if the voucher accepted it by itself and so saw the votes that were sealed.
+//     Otherwise those at hand may be a later quorum, from a site that was cut off, and it took effect after it was proposed.
 //   - It had taken effect when a later change was proposed that names it as accepted, and when the device noted that it accepted it.
 //   - An order took effect after the signature that completed it or, if that is not at hand, after it was proposed.
 //
@@ -102,12 +103,14 @@ func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now m
 			d.entries[p].until = min(d.entries[p].until, at)
 		}
 	}
+	notedAt := make([]moment, len(entries))
 	for p := range entries {
 		noted, err := account.Accepted(notes, uint64(p))
 		if err != nil {
 			return err
 		}
-		acceptedBy(p, momentOf(noted, never))
+		notedAt[p] = momentOf(noted, never)
+		acceptedBy(p, notedAt[p])
 		for i := range entries[p].Changes {
 			if c := &entries[p].Changes[i]; c.Base < uint64(p) {
 				acceptedBy(int(c.Base), momentOf(c.Proposed(), never))
@@ -123,9 +126,29 @@ func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now m
 		}
 	}
 	for p := 1; p < len(entries); p++ {
+		if !acceptedAlone(notedAt, p) {
+			d.entries[p].from = min(d.entries[p].from, signed[p].from, proposal(&entries[p]))
+		}
 		d.entries[p].from = max(d.entries[p].from, d.entries[p-1].from)
 	}
 	return nil
+}
+
+// acceptedAlone reports whether a voucher noted an entry, and the next one later. A catch-up by checkpoint notes several at once, and skips others.
+func acceptedAlone(notedAt []moment, p int) bool {
+	return notedAt[p] != never && (p+1 == len(notedAt) || notedAt[p] < notedAt[p+1] && notedAt[p+1] != never)
+}
+
+// proposal returns when the last of an entry's changes was proposed, or never if none says.
+func proposal(e *chain.PastEntry) moment {
+	last := longAgo
+	for i := range e.Changes {
+		last = max(last, momentOf(e.Changes[i].Proposed(), longAgo))
+	}
+	if last == longAgo {
+		return never
+	}
+	return last
 }
 
 func (d *dates) dateOrders(h *chain.History, notes store.Reader) error {

@@ -39,6 +39,20 @@ func TestAFullNameFindsADeviceInTheNetworkThatItHadThen(t *testing.T) {
 	}
 }
 
+func TestALateQuorumDoesNotHideWhoHadAccess(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	w.now = w.now.Add(time.Hour)
+	w.voterSkew = 5 * time.Hour // the second vote at hand was cast long after another had decided it
+	w.moveLaptop()
+	w.voterSkew = 0
+	at := w.now.Add(time.Minute)
+	w.now = w.now.Add(6 * time.Hour)
+	a, err := access.During(w.evidence(false), access.Question{Target: "records"}, at, at)
+	if w.need(err); !slices.ContainsFunc(a.Devices, func(d *access.Device) bool { return d.Name == "laptop" }) {
+		t.Errorf("the laptop is not listed: %+v", a)
+	}
+}
+
 func TestAHistoryWithAGapAnswersOnlyForTimesBeforeIt(t *testing.T) {
 	w := newWorld(t, 1, roster.LatestFormat)
 	before := w.now.Add(time.Minute)

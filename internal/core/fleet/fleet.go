@@ -78,6 +78,8 @@ type Node struct {
 	table
 	watch
 	alarms
+	spares
+	errands
 }
 
 // New returns a Node that has heard nothing.
@@ -85,6 +87,7 @@ func New(cfg Config, now time.Duration) *Node {
 	cfg.Release = strings.ToValidUTF8(cfg.Release[:min(len(cfg.Release), maxRelease)], "")
 	n := &Node{cfg: cfg, run: timestamp(idOf(wire.Key(cfg.Secret))), tickedAt: now, ledAt: now}
 	n.collectors, n.entries, n.doubtedAt, n.touchedAt = map[wire.Key]*collector{}, map[id]*entry{}, now, now
+	n.arrivals, n.spareAskedAt = map[wire.Key]bool{}, map[wire.Key]time.Duration{}
 	return n
 }
 
@@ -132,6 +135,8 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		n.endOwnAlarm(self.Networks[0], around.Lost)
 	}
 	n.pingDarkSites()
+	n.noteArrival(self, around.Nearby)
+	n.tellErrands()
 	return n.out, n.tick()
 }
 
@@ -180,6 +185,14 @@ func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []by
 		decoded(body, func(s timestamp) { n.send(from, encode(kindPong, s)) })
 	case kindPong:
 		decoded(body, func(s timestamp) { n.ponged(sender, s) })
+	case kindWhere:
+		if n.arrived {
+			n.send(from, encode(kindArrived, n.timestamp()))
+		}
+	case kindArrived:
+		n.heardArrival(from)
+	case kindRenewal:
+		decoded(body, n.renewed)
 	}
 	return n.out
 }

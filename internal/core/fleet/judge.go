@@ -46,6 +46,8 @@ type site struct {
 	awaited bool
 	// earlier is its last word before this voucher was off for too long to know that it has not spoken since.
 	earlier speaker
+	// filesEnd is when the leases end that were last fetched for it in a file, or 0.
+	filesEnd time.Duration
 }
 
 type speaker struct {
@@ -276,6 +278,13 @@ func (n *Node) overdue(s *site, sp *speaker) bool {
 // leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its
 // last pulse, and its other devices may hold longer leases than the one that spoke.
 func (n *Node) leaseLeft(s *site, sp *speaker) time.Duration {
+	if n.late(sp) && s.filesEnd > 0 {
+		return max(n.leaseLeftByPulse(s, sp), s.filesEnd-n.now)
+	}
+	return n.leaseLeftByPulse(s, sp)
+}
+
+func (n *Node) leaseLeftByPulse(s *site, sp *speaker) time.Duration {
 	left := cmp.Or(sp.lease, n.authority().Lease)
 	if sp.pulse.Up > 0 && !n.late(sp) {
 		left = left / eighths * time.Duration(sp.pulse.Lease)

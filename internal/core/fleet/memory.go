@@ -16,6 +16,8 @@ type silentSite struct {
 	Listened time.Duration        `cbor:"2,keyasint"`
 	Speakers map[id]silentSpeaker `cbor:"3,keyasint"`
 	Earlier  silentSpeaker        `cbor:"4,keyasint,omitzero"`
+	// FilesLeft is what remains of the leases that were fetched for it in a file.
+	FilesLeft time.Duration `cbor:"5,keyasint,omitzero"`
 }
 
 type silentSpeaker struct {
@@ -35,6 +37,9 @@ func (n *Node) Remember() (m Memory, again time.Duration) {
 		site := silentSite{Dark: s.dark, Listened: n.now - s.listedAt, Speakers: map[id]silentSpeaker{}}
 		for _, sp := range s.speakers {
 			site.Speakers[sp.id] = n.silent(s, sp)
+		}
+		if s.filesEnd > 0 {
+			site.FilesLeft = max(s.filesEnd-n.now, 0)
 		}
 		if s.former.known {
 			site.Speakers[formerID] = n.silent(s, &s.former)
@@ -78,6 +83,9 @@ func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Durati
 		if !silent {
 			continue
 		}
+		if was.FilesLeft > age {
+			s.filesEnd = now + was.FilesLeft - age
+		}
 		if age > n.darkAfter() {
 			was.newest().restore(&s.earlier, now-age)
 			continue
@@ -105,11 +113,13 @@ type Expectations struct {
 	StandIns []string `cbor:"2,keyasint,omitempty"`
 	// Standbys lists the sites whose standbys have spoken beside their gateways.
 	Standbys []string `cbor:"3,keyasint,omitempty"`
+	// Arrived is set if it is a spare that has met its site.
+	Arrived bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Expectations returns them as of the last Tick. They seldom change.
 func (n *Node) Expectations() Expectations {
-	e := Expectations{Vouchers: n.touched || n.touchedBefore}
+	e := Expectations{Vouchers: n.touched || n.touchedBefore, Arrived: n.arrived}
 	for _, s := range n.sites {
 		if len(s.speakers) == 1 && n.best(s) != nil {
 			e.StandIns = append(e.StandIns, s.network)
@@ -125,7 +135,7 @@ func (n *Node) Expectations() Expectations {
 func (n *Node) Expect(now time.Duration, v *view.View, e Expectations) {
 	n.begin(now, v)
 	n.list()
-	n.touchedBefore = e.Vouchers
+	n.touchedBefore, n.arrived = e.Vouchers, e.Arrived
 	for _, s := range n.sites {
 		s.awaited = slices.Contains(e.StandIns, s.network)
 		s.standbySpeaks = slices.Contains(e.Standbys, s.network)

@@ -17,6 +17,9 @@ const (
 	kindSignedPulse
 	kindPing
 	kindPong
+	kindWhere
+	kindArrived
+	kindRenewal
 )
 
 const (
@@ -95,6 +98,6 @@ type row struct {
 	_       struct{} `cbor:",toarray"`
 }
 
-func encode[T question | answer | wire.Key | challenge | signedPulse | timestamp](kind byte, message T) []byte {
+func encode[T question | answer | wire.Key | challenge | signedPulse | timestamp | renewal](kind byte, message T) []byte {
 	return slices.Concat([]byte{kind}, wire.Encode(message))
 }

@@ -133,6 +133,8 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 	switch left := n.leaseLeft(s, best); {
 	case s.dark && left == 0:
 		return Lapsed, "silent for longer than its leases", true
+	case s.dark && left > n.leaseLeftByPulse(s, best):
+		return Dark, "not answering, but files may have renewed its leases", true
 	case s.dark && !best.known:
 		return Dark, "not answering since before this voucher started, so its leases may have ended", true
 	case s.dark:

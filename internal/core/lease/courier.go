@@ -154,6 +154,15 @@ func (k *Keeper) Procuring() bool {
 	return e != nil && e.retry.Tries() <= tries && k.holder.failures() < tries
 }
 
+// Errands returns when this device last took a petition from each petitioner. No lease from it outlasts that by more than its length.
+func (k *Keeper) Errands() map[wire.Key]time.Duration {
+	began := map[wire.Key]time.Duration{}
+	for _, e := range slices.Concat(k.courier.done, k.courier.unfinished()) { // of two, the unfinished is the later
+		began[e.petition[0].Device] = e.began
+	}
+	return began
+}
+
 // Renewals returns the petitions granted within the last lease. This device
 // holds everything that their grants name.
 func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {

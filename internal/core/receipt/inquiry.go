@@ -135,7 +135,7 @@ func (f Facts) Report(verified map[wire.Key]Signed) (r Report) {
 		if !f.owes(m) || !signed && f.Excused[m.Key] {
 			continue
 		}
-		site, voucher := m.Networks[0], f.Roster.Authority().IsVoucher(m.Key)
+		site, voucher := m.Networks[0], f.Roster.Authority().IsVoucher(m.Key) && !f.Away[m.Key]
 		if voucher && !signed && f.standbySigned(m.Key, verified) {
 			voucher, vouched[site] = false, true
 		}
@@ -178,7 +178,7 @@ func (c *Service) inquiry(barred wire.Key) *inquiry {
 // standbySigned reports whether a gateway's standby, which tells the same LAN, has given a receipt.
 func (f Facts) standbySigned(gateway wire.Key, verified map[wire.Key]Signed) bool {
 	standby, paired := f.Roster.Standby(gateway)
-	return paired && f.owes(standby) && verified[standby.Key].Key == standby.Key
+	return paired && f.owes(standby) && !f.Away[standby.Key] && verified[standby.Key].Key == standby.Key
 }
 
 // owes reports whether a member can sign a receipt. A phone's gateway answers for it.

@@ -177,6 +177,11 @@ func TestASiteIsSilentUntilADeviceThatStaysThereHasSigned(t *testing.T) {
 	if got := m.facts().Report(signed).Unheard; !slices.Equal(got, []string{"clinic-3", "homes"}) {
 		t.Errorf("the silent sites are %v", got)
 	}
+	f := m.facts()
+	f.Away = map[wire.Key]bool{m.Key("clinic-2-gateway"): true}
+	if got := f.Report(signed).Unheard; !slices.Equal(got, []string{"clinic-2", "clinic-3", "homes"}) {
+		t.Errorf("with a gateway on the bench, the silent sites are %v", got)
+	}
 }
 
 func TestADeviceMustSayAgainThatItReadsAFormat(t *testing.T) {

@@ -22,11 +22,14 @@ type Times struct {
 	_ struct{} `cbor:",toarray"`
 	// Barred is a time by which its gate had closed.
 	Barred int64
-	// Last is when it last accepted a packet from the key, or 0 if it has accepted none since Started.
+	// Last is when it last accepted a packet from the key, or 0 if it knows of none. It has missed none since Started.
 	Last int64
 	// Started is when its daemon started, or an earlier start if its journal of visits has no gap since then.
 	Started int64
 }
+
+// LastIsABound reports whether the device may have accepted a later packet than Last, in a time that it has no record of.
+func (t Times) LastIsABound() bool { return t.Last != 0 && t.Last < t.Started }
 
 type (
 	untimed struct {

@@ -339,6 +339,8 @@ type Receipts struct {
 	Missing []string `json:"missing"`
 	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string `json:"unheard"`
+	// Away holds the new gateways and standbys that have signed, and are not known to be at their sites.
+	Away []wire.Key `json:"away,omitempty"`
 	// SilentSince names the home networks that were in touch for a while after the removal, and have fallen silent.
 	// Unconfirmed means that every missing member is at one of those. Only a voucher knows either.
 	SilentSince []string `json:"silent_since,omitempty"`

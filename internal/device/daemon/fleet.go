@@ -58,6 +58,7 @@ func (d *Daemon) watchFleet() {
 	defer timer.Stop()
 	d.recallSites()
 	d.recallAlarms()
+	go d.noteErrands()
 	for {
 		var effects fleet.Effects
 		select {
@@ -86,6 +87,30 @@ func (d *Daemon) watchFleet() {
 			d.rememberAlarms()
 		}
 	}
+}
+
+// noteErrands has the vouchers told of the sites for which this device fetches leases.
+func (d *Daemon) noteErrands() {
+	d.step(func(r *replica.Replica, _ clock.Time) {
+		var all []fleet.Errand
+		for device, began := range r.Errands() {
+			all = append(all, fleet.Errand{For: device, Began: began})
+		}
+		d.fleet.mu.Lock()
+		defer d.fleet.mu.Unlock()
+		d.fleet.node.Carry(all)
+	})
+}
+
+// sparesAway is fleet.Node.Away.
+func (d *Daemon) sparesAway(v *view.View, keys []wire.Key) []wire.Key {
+	d.fleet.mu.Lock()
+	away, effects := d.fleet.node.Away(d.cfg.Clock.Now().Boot, v, keys)
+	d.fleet.mu.Unlock()
+	for _, s := range effects.Sends {
+		d.mux.Send(s.To, packet.Gossip, s.Body)
+	}
+	return away
 }
 
 const silentSitesKey, silentSitesVersion = "fleet/silent", 1

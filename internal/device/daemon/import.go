@@ -39,6 +39,7 @@ func (d *Daemon) ImportFrom(ctx context.Context, file io.Reader) (api.Outcome, e
 	out, err := in.Result(stopped)
 	d.count(err)
 	if err == nil && in.Petitioned && d.mesh != nil {
+		d.noteErrands()
 		// The next export is to hold the leases.
 		err = d.poll(ctx, procuringPatience, func(r *replica.Replica, _ clock.Time) bool { return !r.Procuring() })
 	}

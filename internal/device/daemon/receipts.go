@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/receipt"
@@ -31,6 +32,19 @@ func (d *Daemon) barredKey(device string) (wire.Key, error) {
 	return wire.Key{}, err
 }
 
+// discountSpares names the sites for which only a spare has answered that may not be there.
+func (d *Daemon) discountSpares(r *api.Receipts, receipts []receipt.Signed) {
+	v := d.View()
+	if r.Away = d.sparesAway(v, lists.Map(receipts, func(s receipt.Signed) wire.Key { return s.Key })); len(r.Away) == 0 {
+		return
+	}
+	signed := map[wire.Key]receipt.Signed{}
+	for _, s := range receipts {
+		signed[s.Key] = s
+	}
+	r.Unheard = receipt.Facts{Roster: v.Roster, Barred: v.IsBarred, Away: lists.Set(r.Away)}.Report(signed).Unheard
+}
+
 // Receipts implements api.Service.
 func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error) {
 	if d.mesh == nil {
@@ -49,6 +63,9 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(receipt.Pack(report.Receipts)),
 		}, err
 	})
+	if err == nil && len(found.Missing) > 0 {
+		d.discountSpares(&found, report.Receipts)
+	}
 	if err == nil && len(found.Unheard) > 0 && !found.LeasesEnd.IsZero() {
 		d.explainSilence(&found, report.Spread)
 	}

@@ -22,6 +22,8 @@ type Account struct {
 	Head     wire.Hash `json:"head"`
 	Gatherer string    `json:"gatherer"`
 	Time     time.Time `json:"time"`
+	// version is the evidence's.
+	version int
 
 	// Owner is the person who had the device. The log forgets that once it is replaced, and HeirsOwner then has the replacement.
 	Owner      string `json:"owner,omitempty"`
@@ -64,12 +66,14 @@ type Receipt struct {
 	Barred     time.Time `json:"barred,omitzero"`
 	LastPacket time.Time `json:"last_packet,omitzero"`
 	Started    time.Time `json:"started,omitzero"`
+	// OrLater means that the device may have accepted a later packet, before Started.
+	OrLater bool `json:"or_later,omitempty"`
 
 	key wire.Key
 }
 
 func newReceipt(device, site string, s receipt.Signed) Receipt {
-	return Receipt{device, site, account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started), s.Key}
+	return Receipt{device, site, account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started), s.Times.LastIsABound(), s.Key}
 }
 
 func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
@@ -114,7 +118,7 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	default:
 		a.Removal = account.Waiting(l, e.Device, e.Decision)
 	}
-	if a.CutOff = cutOff; e.Version == 1 {
+	if a.CutOff, a.version = cutOff, e.Version; e.Version == 1 {
 		a.asInVersion1(l, trace.Entries)
 	}
 	dismissers := map[wire.Hash]string{}

@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"qmesh/internal/base/wire"
@@ -21,7 +22,8 @@ import (
 // Up to version 4, it has no journals.
 // Up to version 5, it names no delegate, and leaves out the journals and receipts of devices that have been removed.
 // Up to version 6, it names no owner.
-const version = 7
+// Up to version 7, a last packet from before a gap in its device's journal is given as exact. A record with none such is still of that version.
+const version = 8
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {
@@ -51,7 +53,11 @@ func (e Evidence) message(scope wire.Scope) []byte {
 
 // Seal signs and encodes the evidence.
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
-	e.Version, e.Gatherer, e.Receipts = version, gatherer.Public(), receipt.Pack(e.Receipts)
+	e.Version = version
+	if !slices.ContainsFunc(e.Receipts, func(s receipt.Signed) bool { return s.Times.LastIsABound() }) {
+		e.Version = version - 1 // which the sixth release reads
+	}
+	e.Gatherer, e.Receipts = gatherer.Public(), receipt.Pack(e.Receipts)
 	e.Sig, err = gatherer.Sign(e.message(scope))
 	return wire.Encode(e), err
 }

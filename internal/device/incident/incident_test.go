@@ -206,7 +206,7 @@ func TestAnyChangeToTheFileIsCaught(t *testing.T) {
 	if _, err := Read(strings.ReplaceAll(file, "\n", "\r\n"), org.Scope.Log); err != nil {
 		t.Fatalf("as mail delivers it: %v", err)
 	}
-	unsigned, _ := wire.DecodeStored[Evidence]("an incident", sealed, version)
+	unsigned, _ := wire.DecodeStored[Evidence]("an incident", sealed, version-1)
 	unsigned.Sig = wire.Sig{}
 	if _, err := Read(string(Write(a, wire.Encode(unsigned))), wire.Hash{}); !errors.Is(err, wire.ErrForged) {
 		t.Errorf("without the gatherer's signature: %v", err)
@@ -218,6 +218,24 @@ func TestAnyChangeToTheFileIsCaught(t *testing.T) {
 		if _, err := Read(altered, wire.Hash{}); err == nil {
 			t.Fatalf("a change of kind %d at byte %d passed", try%5, at)
 		}
+	}
+}
+
+func TestALastPacketFromBeforeAGapIsOnlyABound(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: roster.LatestFormat, Devices: chaintest.Clinics(2, 3)})
+	org.Append(org.Remove(stolen))
+	e := gather(t, org, org.Ledger(), gatherer)
+	restored, err := receipt.Sign(org.Scope, org.Signer("clinic-2-gateway"), e.Device, receipt.Times{Barred: 1e12 + 5000, Last: 1e12, Started: 1e12 + 4000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.Receipts = append(e.Receipts, restored)
+	a, _, err := examine(t, org, e, gatherer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text := a.Text(); strings.Count(text, "or later, but not since") != 1 || a.Receipts[0].OrLater || !a.Receipts[1].OrLater {
+		t.Error(text)
 	}
 }
 

@@ -140,6 +140,8 @@ func (a *Account) listOpponents(line func(format string, args ...any)) {
 
 func (a *Account) lastPacket(r Receipt) string {
 	switch {
+	case r.OrLater && a.version >= 8:
+		return when(r.LastPacket) + " or later, but not since " + when(r.Started)
 	case !r.LastPacket.IsZero() || r.Started.IsZero():
 		return when(r.LastPacket)
 	case a.Reach == nil:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/receipt"
@@ -53,7 +54,7 @@ func (c *receiptChecker) Receipts(ctx context.Context, device string) (api.Recei
 		c.head, c.owing, c.joined = r.Head, owing, incident.Follow(c.ledger, r.Key).Joined
 	}
 	c.verify(slices.DeleteFunc(receipt.Unpack(claimed), func(s receipt.Signed) bool { return c.verified[s.Key] == s }))
-	t := receipt.Facts{Roster: c.ledger.Roster(), Barred: c.ledger.Barred, Excused: c.joined}.Report(c.verified)
+	t := receipt.Facts{Roster: c.ledger.Roster(), Barred: c.ledger.Barred, Excused: c.joined, Away: lists.Set(r.Away)}.Report(c.verified)
 	r.Device, r.Signed, r.Missing, r.Unheard = c.ledger.Roster().Label(r.Key), t.Signed, t.Missing, t.Unheard
 	r.Signatures = wire.Encode(receipt.Pack(t.Receipts))
 	return r, nil

@@ -1,0 +1,66 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// Files can renew a silent site's leases, and no pulse shows that. So whichever device fetches the grants tells every voucher.
+// Any member's word is taken, since it only lengthens a bound. The site stays dark.
+
+// A device tells of an errand in each of its first firstTellings ticks, and then once in tellEvery rounds.
+const firstTellings, tellEvery = 5, 10
+
+// An Errand is a request for leases that came in a file from some device, at a time no earlier than it was made.
+type Errand struct {
+	For   wire.Key
+	Began time.Duration
+}
+
+// A renewal tells of an Errand.
+type renewal struct {
+	For wire.Key
+	Age time.Duration
+	_   struct{} `cbor:",toarray"`
+}
+
+type errands struct {
+	running  []Errand
+	tellings int
+	toldAt   time.Duration
+}
+
+// Carry gives the node all the errands that its device has.
+func (n *Node) Carry(all []Errand) { n.errands = errands{running: all} }
+
+func (n *Node) tellErrands() {
+	n.running = slices.DeleteFunc(n.running, func(e Errand) bool { return n.now-e.Began >= n.authority().Lease })
+	if len(n.running) == 0 || n.tellings >= firstTellings && n.now-n.toldAt < tellEvery*n.round {
+		return
+	}
+	n.tellings, n.toldAt = n.tellings+1, n.now
+	for _, e := range n.running {
+		r := renewal{For: e.For, Age: n.now - e.Began}
+		n.renewed(r)
+		for _, key := range n.authority().Vouchers {
+			if key != n.view.Self {
+				n.send(key, encode(kindRenewal, r))
+			}
+		}
+	}
+}
+
+func (n *Node) renewed(r renewal) {
+	m, member := n.view.Roster.Member(r.For)
+	if !member || r.Age < 0 || !n.view.IsVoucher(n.view.Self) {
+		return
+	}
+	n.list()
+	for _, s := range n.sites {
+		if s.network == m.Networks[0] {
+			s.filesEnd = max(s.filesEnd, n.now+max(n.authority().Lease-r.Age, 0))
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+func TestASpareAnswersForItsSiteOnlyOnceItHasMetIt(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4)
+	asker, old := w.gateways[0], w.gateways[3]
+	signer := wire.KeyFromSeed(wire.Digest("test/1", "spare"))
+	spare := &device{key: signer.Public(), signer: signer, site: old.site, around: Surroundings{Nearby: []wire.Key{asker.key, w.laptops[6].key}}}
+	w.apply(roster.Change{Format: 2})
+	w.apply(roster.Change{
+		Remove: []wire.Key{old.key}, Replaces: old.key, AddVouchers: []wire.Key{spare.key},
+		Add: []roster.Member{{Key: spare.key, Tunnel: wire.TunnelKey(spare.key), Name: "spare", Networks: []string{old.site}}},
+	})
+	w.restart(spare)
+	w.gateways[3], w.byKey[spare.key] = spare, spare
+	away := func() int {
+		w.run(longestRound)
+		keys := []wire.Key{w.gateways[1].key, spare.key}
+		_, effects := asker.Away(w.now, w.viewOf(asker), keys)
+		w.carry(asker, effects)
+		still, _ := asker.Away(w.now, w.viewOf(asker), keys)
+		return len(still)
+	}
+	if n := away(); n != 1 {
+		t.Fatalf("with the spare on the bench, %d are away", n)
+	}
+	spare.around.Nearby = []wire.Key{w.laptops[6].key, w.laptops[7].key}
+	w.run(longestRound)
+	spare.around.Nearby = nil // it is night
+	if w.reboot(spare, time.Second); away() != 0 {
+		t.Fatal("the spare has met its site, and is away")
+	}
+}
+
+func TestASiteThatFilesRenewHasNotLapsed(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4)
+	clinic, courier, others := w.gateways[3], w.gateways[0], w.gateways[:3]
+	w.apply(roster.Change{Lease: 20 * time.Minute})
+	w.run(promise)
+	clinic.off = true
+	w.run(15 * time.Minute)
+	courier.Carry([]Errand{{For: clinic.key, Began: w.now}})
+	w.run(time.Minute)
+	courier.Carry(nil)
+	w.reboot(others[1], time.Second)
+	w.run(14 * time.Minute)
+	for _, g := range others {
+		if site := w.seen(g, clinic); site.Health != Dark || site.LeaseLeft < 5*time.Minute-2*time.Second {
+			t.Errorf("%s says %+v", g.site, site)
+		}
+	}
+	w.run(6 * time.Minute)
+	if site := w.seen(courier, clinic); site.Health != Lapsed {
+		t.Errorf("after those leases too: %+v", site)
+	}
+}

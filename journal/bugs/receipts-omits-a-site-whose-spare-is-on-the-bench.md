@@ -1,0 +1,13 @@
+# `receipts` omitted a dark site while its new gateway was on the bench
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it shows.** A dark clinic's replacement gateway ran at the head office. `receipts` named no silent site, so nobody sent the text, and the thief still connected there.
+
+**Cause.** Any voucher's receipt, or its standby's, counted for its whole site.
+
+**Fix.** A standby, or a voucher that has replaced another, counts only once it says that it has met two of the site's computers on a LAN, or the only one.
+
+**Cost.** One datagram each way for each such spare. While one runs the sixth release, or shares no LAN with its network, its site is listed whenever a receipt is missing. `status --sites` still takes its pulse for the site's.
+
+**Test.** `TestASpareAnswersForItsSiteOnlyOnceItHasMetIt` in `internal/core/fleet`, and `TestASiteIsSilentUntilADeviceThatStaysThereHasSigned` in `internal/core/receipt`.
