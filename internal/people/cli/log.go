@@ -68,6 +68,7 @@ another in that one's place. It waits while the daemon restarts.`,
 			err = report(a, entries, func() { a.printLog(entries, brief) })
 		}
 		a.noteGaps(entries, q, brief)
+		a.warnIfRestored(ctx, svc)
 		return err
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -3,11 +3,16 @@ package cli
 import (
 	"context"
 	"errors"
+	"time"
 
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/audit"
 )
+
+// A voucher that has caught up by a checkpoint gets historyPatience to fetch the entries before that.
+const historyPatience, historyPoll = 2 * time.Minute, 250 * time.Millisecond
 
 // awaitedDaemon is dial for a daemon that may have yet to start, as at boot.
 func (a *app) awaitedDaemon() (api.Service, error) {
@@ -28,7 +33,24 @@ func (a *app) followLog(ctx context.Context, svc api.Service, q api.LogQuery, ex
 			q.From = first[0].Position
 		}
 	}
-	return audit.Follow(ctx, svc, api.LogQuery{From: q.From, Actions: q.Actions, Older: exact}, after,
-		func(e api.Entry) error { return report(a, e, func() { a.printLog([]api.Entry{e}, false) }) },
-		func(error) { a.notef("The daemon does not answer. This goes on when it does.") })
+	q, gapSince := api.LogQuery{From: q.From, Actions: q.Actions, Older: exact}, time.Time{}
+	each := func(e api.Entry) error {
+		q.From, after, gapSince = e.Position+1, e.Hash, time.Time{}
+		return report(a, e, func() { a.printLog([]api.Entry{e}, false) })
+	}
+	for {
+		err := audit.Follow(ctx, svc, q, after, each, func(error) { a.notef("The daemon does not answer. This goes on when it does.") })
+		if !errors.Is(err, audit.ErrGap) {
+			return err
+		}
+		if gapSince.IsZero() {
+			gapSince = time.Now()
+		}
+		if status, failure := svc.Status(ctx); failure != nil || !status.Voucher || time.Since(gapSince) > historyPatience {
+			return err
+		}
+		if err := wait.For(ctx, historyPoll); err != nil {
+			return err
+		}
+	}
 }

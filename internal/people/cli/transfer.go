@@ -40,6 +40,9 @@ may be - for standard output. It holds no secret key, but it names every member.
 			if err := checkNotNewer(ctx, svc, args[0], history); err != nil {
 				return err
 			}
+			if history {
+				a.warnIfRestored(ctx, svc)
+			}
 			return svc.Stream(ctx, what, func(file io.Reader, size int) error {
 				err := a.writeBundle(args[0], file)
 				if err == nil && args[0] != "-" {
@@ -53,13 +56,21 @@ may be - for standard output. It holds no secret key, but it names every member.
 	return cmd
 }
 
-// checkNotNewer refuses to replace an export that may be the only copy of some entries: with a history, or from a restored device.
+// warnIfRestored keeps the log of an old disk from passing for the whole.
+func (a *app) warnIfRestored(ctx context.Context, svc api.Service) {
+	if status, err := svc.Status(ctx); err == nil && status.Restored { // the command meets any failure itself
+		a.notef("WARNING: this device was restored and has not caught up, so its log may lack entries after %d. Use another voucher, or wait until it has a lease.", status.Position)
+	}
+}
+
+// checkNotNewer refuses to replace an export that may be the only copy of some entries: a history with less than that, or
+// any export with an older one that is a history or from a restored device.
 func checkNotNewer(ctx context.Context, svc api.Service, name string, history bool) error {
 	if info, err := os.Stat(name); name == "-" || err != nil || !info.Mode().IsRegular() {
 		return nil //nolint:nilerr // there is no export to lose
 	}
 	status, err := svc.Status(ctx)
-	if err != nil || !history && !status.Restored {
+	if err != nil {
 		return err
 	}
 	data, err := os.ReadFile(name)
@@ -67,7 +78,10 @@ func checkNotNewer(ctx context.Context, svc api.Service, name string, history bo
 		return err
 	}
 	old, _ := chain.DecodeSnapshot(data) // a damaged one holds nothing
-	if old.Log != status.Log || old.Checkpoint == nil || old.Checkpoint.Head == nil {
+	if !history && len(old.Past) > 0 && old.Past[0].Entry.Header.Position == 0 {
+		return withNext(fmt.Errorf("%s holds a whole history, and this export would not", name), "add --history, or choose another name")
+	}
+	if guarded := history || status.Restored; !guarded || old.Log != status.Log || old.Checkpoint == nil || old.Checkpoint.Head == nil {
 		return nil
 	}
 	if position := old.Checkpoint.Head.Entry.Header.Position; position > status.Position {

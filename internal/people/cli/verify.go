@@ -38,6 +38,7 @@ make a valid log of their own, so give a file's expected id with --log.`,
 				data, err = a.readFile(args[0], chain.MaxBundle)
 			} else {
 				err = a.onDevice(func(ctx context.Context, svc api.Service, _ []string) (err error) {
+					a.warnIfRestored(ctx, svc)
 					data, err = svc.Export(ctx, api.History)
 					return err
 				})(cmd, nil)
