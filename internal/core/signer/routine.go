@@ -90,8 +90,6 @@ func (s *Session) suspect(item Item, convicted []string, retirements []Item) str
 	switch {
 	case len(signers) > 0 && len(trusted) == 0 && !item.Ordered():
 		return "only a convicted admin has signed it"
-	case len(trusted) > 0 && !item.Settled() && !item.Approved && len(lists.Without(trusted, s.retiring(retirements, item))) == 0:
-		return "only " + list(slices.Compact(slices.Sorted(slices.Values(trusted)))) + " signed it, whose key is being retired"
 	case s.orphaned(s.held[item.id]):
 		return "only admins who have retired have signed it"
 	case c.Warrant != nil && !item.Settled():
@@ -102,6 +100,8 @@ func (s *Session) suspect(item Item, convicted []string, retirements []Item) str
 		return "it removes a key that no device has"
 	case open && c.OnlyRemoves() && !item.Approved && s.onceRefused(item):
 		return "a quorum may have rejected it before the admins changed"
+	case len(trusted) > 0 && !item.Settled() && !item.Approved && len(lists.Without(trusted, s.retiring(retirements, item))) == 0:
+		return "only " + list(slices.Compact(slices.Sorted(slices.Values(trusted)))) + " signed it, whose key is being retired"
 	}
 	return ""
 }
