@@ -58,6 +58,15 @@ func (r *Replica) Barring(now clock.Time, keys, barred []wire.Key) []wire.Key {
 	})
 }
 
+// Alike returns those of some members whose links last showed just what this device holds. It
+// asks nothing, so it suits a computer that awaits admission, whose roll call nobody answers.
+func (r *Replica) Alike(_ clock.Time, keys []wire.Key, _ time.Duration) []wire.Key {
+	return lists.Filter(keys, func(key wire.Key) bool {
+		l := r.link(key)
+		return l != nil && !r.ledger.Empty() && l.heard == r.holdings().digest
+	})
+}
+
 // Lagging returns those of some members that Level has just waited for in vain, and that have not linked since.
 // It asks them once more, so that one which is back soon stops lagging.
 func (r *Replica) Lagging(now clock.Time, keys []wire.Key) []wire.Key {

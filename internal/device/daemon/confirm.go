@@ -132,7 +132,9 @@ func (d *Daemon) Confirm(ctx context.Context, n api.News) (bool, error) {
 		return d.reportChecks.ask(ctx, n.Report, w), nil
 	}
 	call := (*replica.Replica).Aware
-	if len(n.Barred) > 0 {
+	if !v.Roster.Has(v.Self) {
+		call = (*replica.Replica).Alike
+	} else if len(n.Barred) > 0 {
 		call = func(r *replica.Replica, now clock.Time, keys []wire.Key, _ time.Duration) []wire.Key {
 			return r.Barring(now, keys, n.Barred)
 		}
