@@ -185,10 +185,12 @@ func TestCrossedRejectedAndWithdrawnApprovals(t *testing.T) {
 	w.finish(hear)
 }
 
-func (w *world) upgrade(devices ...*device) {
+func (w *world) upgrade(devices ...*device) { w.upgradeTo("", devices...) }
+
+func (w *world) upgradeTo(release string, devices ...*device) {
 	for _, d := range devices {
 		start := w.kill(d)
-		d.release = ""
+		d.release = release
 		start()
 		w.settle(d)
 	}

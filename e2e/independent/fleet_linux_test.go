@@ -295,11 +295,12 @@ func TestCodesAndLeaversInAHalfUpgradedMesh(t *testing.T) {
 	w := newFleetWorld(t)
 	sites := w.clinics(4, easyNAT, hardNAT)
 	van, _ := w.roamer("van", hardNAT, "clinic0")
-	previous := builds.Sixth.Build(t, "qmesh")
+	founder := builds.Sixth.Build(t, "qmesh") // whose logs are in format 5
 	for _, d := range w.devices {
-		d.release = previous
+		d.release = founder
 	}
 	w.enrol()
+	w.upgradeTo(builds.Previous.Build(t, "qmesh"), w.devices...)
 	hub, desk, straggler := w.hubs[0], sites[0].laptop, sites[3].laptop
 	ghosts := w.ghosts(24, "--tag", "phone")
 	first, second := append(slices.Clone(ghosts[:10]), sites[1].phone.Name), append(slices.Clone(ghosts[10:22]), sites[3].phone.Name)

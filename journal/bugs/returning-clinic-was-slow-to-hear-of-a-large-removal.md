@@ -14,6 +14,7 @@
 |---|---|---|
 | 9,000 removed | 44 s | 8.3 s |
 | the same, then 40 more removals, and every hub restarts | 79 s | 12.4 s |
+| 40,000 removed | not run | 12.0 s |
 
 - **Cost.** A hub of a mesh that has removed over 1,024 keys reads up to 8,192 entries when its first caller links. A device that is asked keeps up to 32 such orders in memory, with 100,000 keys in all.
 - **Tests.** `TestAnOldLargeRemovalCrossesAnUplinkOnceAndPacked` in `internal/core/replica`, and `TestAKeyThatIsNoLongerRememberedNeverReturns` in `internal/core/roster`.

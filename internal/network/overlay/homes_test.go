@@ -167,20 +167,16 @@ func TestALoneDeviceLinksToItsNextHubIfTheFirstTakesNoLink(t *testing.T) {
 	d.wantLinks(own[1])
 }
 
-// Release 66a9f5b0 gives no length, and would take one for the names of silent hubs.
-func TestLinksToTheLastReleaseStay(t *testing.T) {
-	w, d, hubs := loneAmongHubs(t)
+func TestAHubThatReadsFewerFormatsNeedsNoLinkOfItsOwn(t *testing.T) {
+	w, d, _ := loneAmongHubs(t)
 	old := d.hubsOf()[2]
 	w.forge = func(from *device, m *Message) {
 		if from == old {
-			m.Format, m.Length = 5, 0
+			m.Format--
 		}
 	}
-	w.pass(rtt)
-	lengths := w.count(time.Minute, func(_, to *device, s Send) bool { return to == old && s.Message.Length != 0 })
-	if d.wantLinks(d.hubsOf()[0], old); lengths > 0 {
-		t.Errorf("%d checks from %d hubs gave it a length", lengths, len(hubs))
-	}
+	w.pass(time.Minute)
+	d.wantLinks(d.hubsOf()[0])
 }
 
 func TestLinksMoveBackToAHubOverMinutes(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"qmesh/internal/network/overlay/peers"
 )
 
 // A middlebox takes a site's dials and stays silent, as a stalled hub would. That leaves the site one laptop's way to one hub, by TCP.
@@ -23,20 +21,5 @@ func TestASiteSeesThroughAMiddleboxThatStaysSilent(t *testing.T) {
 			w.pass(after)
 			w.wantBarred(w.sites[1][0].sign(), Promise, laptop)
 		})
-	}
-}
-
-func TestANeighbourOfTheLastReleaseIsLetKnock(t *testing.T) {
-	t.Parallel()
-	w := settled(t, 5, 1, 1, 1, 1, 1, 70)
-	border, laptop := w.sites[5][1], w.sites[5][2]
-	for format, want := range map[uint8]bool{5: true, 6: false} {
-		border.Receive(w.Now(), laptop.key, Message{Kind: Ask, Flags: Source, Format: format, Digest: laptop.held.Digest()})
-		told := slices.ContainsFunc(border.Drain().Sends, func(s Send) bool {
-			return s.Message.Kind == Closed && !slices.ContainsFunc(border.hubs.Others(), func(hub *peers.Peer) bool { return !border.hubs.In(s.Message.ClosedHubs, hub) })
-		})
-		if told != want {
-			t.Errorf("a neighbour that reads format %d was told that every hub is closed: %t", format, told)
-		}
 	}
 }

@@ -31,8 +31,8 @@ type (
 const (
 	Routed, Direct, Wide, Knock = datagram.Routed, datagram.Direct, datagram.Wide, datagram.Knock
 
-	Offer, Have, Want         = datagram.Offer, datagram.Have, datagram.Want
-	Ask, Answer, Seek, Closed = datagram.Ask, datagram.Answer, datagram.Seek, datagram.Closed
+	Offer, Have, Want = datagram.Offer, datagram.Have, datagram.Want
+	Ask, Answer, Seek = datagram.Ask, datagram.Answer, datagram.Seek
 
 	Linked, Lost, Busy         = datagram.Linked, datagram.Lost, datagram.Busy
 	NoGateway, Source, Lacking = datagram.NoGateway, datagram.Source, datagram.Lacking

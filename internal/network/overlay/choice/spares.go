@@ -74,7 +74,7 @@ func (s *Spares) unlink(lost bool) {
 	kept := slices.IndexFunc(s.place.Far, (*peers.Peer).Linked)
 	for i, hub := range s.place.Far {
 		if enough || i < kept {
-			hub.Linkable = hub.Said.Older || hub.Needed // release 66a9f5b0 gives no length
+			hub.Linkable = hub.Needed
 		}
 		enough = enough || i == kept || kept < 0 && s.ev.Now < hub.WantedAt+timing.Chores
 	}

@@ -26,8 +26,6 @@ const (
 	Answer
 	// Seek names servers that their hubs cannot reach.
 	Seek
-	// Closed tells a neighbour of release 66a9f5b0 at which hubs it may knock.
-	Closed
 )
 
 func (k Kind) check() bool { return k == Ask || k == Answer }
@@ -87,8 +85,6 @@ type Message struct {
 	Names []Name
 	// Servers is set in a Seek.
 	Servers []wire.Key
-	// ClosedHubs is set in a Closed.
-	ClosedHubs HubSet
 	// An Answer repeats its Ask's Nonce.
 	Nonce  uint32
 	Flags  Flags
@@ -123,7 +119,7 @@ func (m Message) Size() int {
 	case m.Kind.check():
 		return checkSize + len(m.Silent)
 	}
-	return 1 + len(m.Order) + len(m.ClosedHubs) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
+	return 1 + len(m.Order) + len(m.Names)*len(Name{}) + len(m.Servers)*len(wire.Key{})
 }
 
 // Encode returns the datagram.
@@ -148,7 +144,7 @@ func (m Message) Encode() []byte {
 	for _, key := range m.Servers {
 		b = append(b, key[:]...)
 	}
-	return append(append(b, m.ClosedHubs...), m.Order...)
+	return append(b, m.Order...)
 }
 
 // Decode is the inverse of Encode. The result shares b's memory.
@@ -179,8 +175,6 @@ func Decode(b []byte) (Message, error) {
 		for key := range slices.Chunk(rest, len(wire.Key{})) {
 			m.Servers = append(m.Servers, wire.Key(key))
 		}
-	case m.Kind == Closed:
-		m.ClosedHubs = rest
 	default:
 		return Message{}, fmt.Errorf("%w: a datagram of kind %d and %d bytes", wire.ErrMalformed, m.Kind, len(b))
 	}

@@ -12,7 +12,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
-	"qmesh/internal/base/wire"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -247,14 +246,5 @@ func (s *Searcher) FellSilent(p *peers.Peer) {
 	s.doubtedAt = s.ev.Now
 	for _, hub := range s.hubs.Others() {
 		s.targets.Edit(hub.Slot).doubted = !hub.Silent()
-	}
-}
-
-// LetKnock follows an ask from a neighbour. One of release 66a9f5b0 knocks only at the hubs that its sources say are closed, so it is told that all are.
-func (s *Searcher) LetKnock(from wire.Key, format uint8) {
-	const lastFormat = 5
-	if format <= lastFormat && s.ev.Near(from) && CrowdAt(&s.place.Site, s.hubs).Large() {
-		all := s.hubs.SetOf(func(*peers.Peer) bool { return true })
-		s.ev.Send(from, datagram.Message{Kind: datagram.Closed, ClosedHubs: datagram.HubSet{0}.Union(all)}, datagram.Routed) // no datagram is empty
 	}
 }

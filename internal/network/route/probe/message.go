@@ -46,11 +46,11 @@ type Message struct {
 	Probe
 	Move  *Move `cbor:"-"`
 	Crowd Crowd `cbor:"10,keyasint,omitzero"`
-	// Ration is the sender's directory.Links.Ration. It comes alone, so release 66a9f5b0 loses nothing else by refusing it.
+	// Ration is the sender's directory.Links.Ration.
 	Ration uint32 `cbor:"11,keyasint,omitzero"`
 }
 
-// The three share one encoding, since release 66a9f5b0 refuses any other. A Move is Opening with no challenge and no answer.
+// The three share one encoding, since release 9ee9c0cb reads no other. A Move is Opening with no challenge and no answer.
 // Shuns and ByLoss are each an Avoid that names straight, which is the path with no relays.
 const straight packet.ID = 0
 
