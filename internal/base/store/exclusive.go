@@ -8,9 +8,20 @@ import (
 	"time"
 )
 
-// Exclusively runs f while it holds the lock on an empty file, which it makes if need be. It waits for another holder.
-func Exclusively(name string, patience time.Duration, f func() error) error {
-	lock, err := os.OpenFile(name, os.O_RDONLY|os.O_CREATE, 0o644) // root may make it, and a service then open it
+// OpenLock opens an empty file to lock, which it makes if need be. Whoever can read such a file can hold its lock
+// for ever, so it is left private to the owner of another file, even if it was not.
+func OpenLock(name, like string) (*os.File, error) {
+	lock, err := os.OpenFile(name, os.O_RDONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		ShareOwner(like, name)
+		_ = lock.Chmod(0o600) // FAT has no modes
+	}
+	return lock, err
+}
+
+// Exclusively runs f while it holds the lock on a file from OpenLock. It waits for another holder.
+func Exclusively(name, like string, patience time.Duration, f func() error) error {
+	lock, err := OpenLock(name, like)
 	if err != nil {
 		return err
 	}

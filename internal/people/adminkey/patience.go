@@ -43,7 +43,14 @@ func readInTime[T any](what string, read func() (T, error)) (T, error) {
 	return within(readPatience, fmt.Errorf("reading %s: %w", what, store.ErrHung), read, func(T) {})
 }
 
-// lock keeps other processes from a record.
-func lock(record string) (unlock func(), err error) {
-	return within(lockPatience, ErrLocked, lockedfile.MutexAt(record+".lock").Lock, func(unlock func()) { unlock() })
+// lock keeps other processes from a key's record.
+func lock(keyFile string) (unlock func(), err error) {
+	file, err := store.OpenLock(RecordPath(keyFile)+".lock", keyFile)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return within(lockPatience, ErrLocked, lockedfile.MutexAt(file.Name()).Lock, func(unlock func()) { unlock() })
 }

@@ -24,7 +24,7 @@ func shorten(t *testing.T, patience *time.Duration) (restore func()) {
 
 func TestAHeldLockIsGivenUpOnAndTheRoundIsUnrecorded(t *testing.T) {
 	k, path := newKey(t)
-	unlock, err := lock(RecordPath(path))
+	unlock, err := lock(path)
 	must(t, err)
 	restore, rounds := shorten(t, &lockPatience), 0
 	step := func(r *safety.Record) error { rounds++; r.Seen.Step++; return nil }
@@ -64,5 +64,18 @@ func TestARoundIsUnrecordedIfItsLockCannotBeMade(t *testing.T) {
 	rounds := 0
 	if err := k.Update(wire.Hash{1}, func(*safety.Record) error { rounds++; return nil }); !errors.Is(err, ErrUnrecorded) || rounds != 1 {
 		t.Errorf("it gave %v after %d rounds", err, rounds)
+	}
+}
+
+func TestNoOtherUserCanOpenARecordsLock(t *testing.T) {
+	_, key := newKey(t)
+	name := RecordPath(key) + ".lock"
+	must(t, os.WriteFile(name, nil, 0o600))
+	must(t, os.Chmod(name, 0o644)) // as an earlier release left it
+	unlock, err := lock(key)
+	must(t, err)
+	unlock()
+	if info, err := os.Stat(name); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the lock is %v: %v", info, err)
 	}
 }

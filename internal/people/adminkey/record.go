@@ -144,14 +144,14 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 		}
 	}
 	path := RecordPath(k.path)
-	unlock, err := lock(path)
+	unlock, err := lock(k.path)
 	if err != nil && !caughtUp {
 		return k.updateUnlocked(log, change, err)
 	} else if err != nil {
 		return fmt.Errorf("lock the vote record: %w", err)
 	}
 	release := func() {
-		store.ShareOwner(k.path, path, path+".lock")
+		store.ShareOwner(k.path, path)
 		unlock()
 	}
 	f, err := read()

@@ -144,8 +144,7 @@ func (y *staffSync) run(ctx context.Context) error {
 		return fmt.Errorf("%w: a sync needs format %d, since hubs of earlier releases pass none of its alerts on", roster.ErrOldFormat, alertsFormat)
 	}
 	ran := false
-	err = store.Exclusively(y.memoryFile+".lock", 0, func() error {
-		store.ShareOwner(keyFile, y.memoryFile+".lock")
+	err = store.Exclusively(y.memoryFile+".lock", keyFile, 0, func() error {
 		if ran = true; failure == nil {
 			failure = y.sync(ctx)
 		}

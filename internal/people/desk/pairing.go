@@ -103,7 +103,7 @@ func (d pairingDir) invitation() (secret string, err error) {
 	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) && !d.restored() {
 		return "", err
 	}
-	err = store.Exclusively(d.file(invitationFile+".lock"), time.Minute, func() (err error) {
+	err = store.Exclusively(d.file(invitationFile+".lock"), d.file("."), time.Minute, func() (err error) {
 		secret, err = d.invite()
 		return err
 	})

@@ -99,7 +99,7 @@ func (f File) read() (pairing, error) {
 
 // replace stores what next returns, while no other process can.
 func (f File) replace(next func() (pairing, error)) error {
-	return store.Exclusively(f.path()+".lock", time.Minute, func() error {
+	return store.Exclusively(f.path()+".lock", f.KeyFile, time.Minute, func() error {
 		p, err := next()
 		if err != nil {
 			return err
