@@ -18,6 +18,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [approvals](approvals.md) | How does consent outlast its entry, and why must an approved change sometimes wait? |
 | [delegation](delegation.md) | How can a helpdesk change devices with no admin asked, and no new signer? |
 | [leavers](leavers.md) | How can a sync tell a leaver from a row that an export has lost, and who hears when it cannot? |
+| [evidence-of-leaving](evidence-of-leaving.md) | What is evidence that someone has left? |
 | [page-for-staff](page-for-staff.md) | Who serves a page that needs no rights, costs an idle daemon nothing, and that no other site can use? |
 | [order-of-saved-changes](order-of-saved-changes.md) | What keeps saved changes in order, and which case cannot be solved at 5 of 9? |
 | [passing-a-rejected-change](passing-a-rejected-change.md) | When may an admin vote ahead of a rejected change that its own vote may have saved? |
@@ -35,6 +36,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [scripting](scripting.md) | How does a script tell done from waiting, and a SIEM resume, with no released script broken? |
 | [who-had-access](who-had-access.md) | What can the log prove about who could reach a server last March, and how quickly? |
 | [enrolment-codes](enrolment-codes.md) | How do 10,000 requests reach the admins through hubs that nobody trusts, and that any stranger can call? |
+| [codes-in-the-log](codes-in-the-log.md) | How does the log record which key used which code, with no new format? |
+| [other-devices-word](other-devices-word.md) | Whose word makes something done? |
 | [visits](visits.md) | How does a bounded journal keep what a thief reached, when the thief can fill it? |
 | [policy-file](policy-file.md) | How is every rule one tested file, and what keeps a stale file from undoing an urgent change? |
 | [last-seen](last-seen.md) | When may a device be called forgotten, and who knows? |
