@@ -3,5 +3,6 @@
 - **Found by** an independent tester (a model).
 - **How it showed.** Under a title "Owner:, Human Resources" the sync never read the status. "Name:" above an inventory lost its other columns.
 - **Cause.** The header was the first row with one wanted heading.
-- **Fix.** It is the row with the most known headings.
+- **Fix.** A label and its value are passed over. If a later row is more like a header than the first, the file is refused.
+- **A wrong first fix** took the row with the most known headings. Another tester (a model) joined two exports, and the rows above the wider header were lost, which removed working people's laptops. A partner whose role was "Owner" also outranked the header.
 - **Test.** `TestAFileAsPeopleSaveItReadsLikeACleanOne` and `TestATitleIsNotTakenForTheHeader`.

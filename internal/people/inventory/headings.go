@@ -60,10 +60,7 @@ func columnOf(heading string) column {
 	return ""
 }
 
-// isKnown reports whether a heading is read, or looks like one that is.
-func isKnown(heading string) bool {
-	return columnOf(heading) != "" || slices.ContainsFunc(kinds, func(k kind) bool { return k.Resembles(heading) })
-}
+func isKnown(heading string) bool { return columnOf(heading) != "" }
 
 // checkIgnored refuses a heading that looks like one which the table lacks.
 func (h header) checkIgnored(headings []string) error {

@@ -55,10 +55,11 @@ func TestAColumnWithValuesAndNoHeadingIsListed(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	for text, want := range map[string]error{
-		"":                               wire.ErrMalformed,
-		"name,network\na,b\n":            wire.ErrMalformed,
-		"request,tag,tags\nr,a,b\n":      wire.ErrMalformed,
-		"request,name\nr,\"open\nr2,b\n": wire.ErrMalformed,
+		"":                                   wire.ErrMalformed,
+		"request\nr1\nrequest,owner\nr2,b\n": wire.ErrMalformed,
+		"name,network\na,b\n":                wire.ErrMalformed,
+		"request,tag,tags\nr,a,b\n":          wire.ErrMalformed,
+		"request,name\nr,\"open\nr2,b\n":     wire.ErrMalformed,
 		"request\n" + strings.Repeat("r\n", MaxRows+1): wire.ErrOversized,
 		"request\nr" + strings.Repeat(",", 1<<20):      wire.ErrOversized,
 	} {

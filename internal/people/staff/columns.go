@@ -74,7 +74,7 @@ func mayMark(heading string) bool {
 	return (markLike.Resembles(heading) || endLike.Resembles(heading)) && !harmless.MatchString(strings.Join(sheet.Words(heading), " "))
 }
 
-func isKnown(heading string) bool { return columnOf(heading) > noteColumn || mayMark(heading) }
+func isKnown(heading string) bool { return columnOf(heading) > noteColumn }
 
 // A mark is what a cell says of a person. Those of one row are joined bit by bit, so two that disagree are unclear.
 type mark int

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/people/search"
 	"qmesh/internal/people/sheet"
@@ -90,8 +91,17 @@ func (t table) read(rows *csv.Reader, l *List) error {
 	return fmt.Errorf("%w: a list holds at most %d accounts", wire.ErrOversized, MaxAccounts)
 }
 
+// isAnotherHeader is true where a second export has been joined on. One shared word is not enough, since "Owner" may be a job.
+func (t table) isAnotherHeader(cells []string) bool {
+	owner := t.header[slices.Index(t.columns, ownerColumn)]
+	return slices.Contains(cells, owner) && lists.Count(cells, func(c string) bool { return !sheet.Blank(c) && slices.Contains(t.header, c) }) > 1
+}
+
 // account also returns all that the row's marks say.
 func (t table) account(cells []string) (a Account, said mark, _ error) {
+	if t.isAnotherHeader(cells) {
+		return a, 0, errors.New("this is like a second header, with other columns; give the file one header")
+	}
 	if len(cells) > len(t.header) && !sheet.Blank(cells[len(t.header):]...) {
 		return a, 0, fmt.Errorf("%d cells under %d headings; put quotes round a cell that holds %q", len(cells), len(t.header), t.comma)
 	}

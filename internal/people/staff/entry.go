@@ -34,7 +34,10 @@ func (s Server) account(e *ldap.Entry, now time.Time) (a Account, _ error) {
 	if v.lacks("userAccountControl") {
 		return a, errors.New("its userAccountControl cannot be read, so it may be disabled; let --bind read that, or leave it out with --filter")
 	}
-	ends := []time.Time{v.time("pwdEndTime"), v.time("krbPrincipalExpiration")}
+	ends := []time.Time{v.time("pwdEndTime")}
+	if end := v.time("krbPrincipalExpiration"); end.Unix() > 0 { // Kerberos writes "never" as the start of 1970
+		ends = append(ends, end)
+	}
 	if steps := v.number("accountExpires"); steps > 0 {
 		ends = append(ends, time.Unix(steps/stepsASecond-secondsTo1970, 0))
 	}

@@ -45,6 +45,13 @@ func TestAReplicaThatLagsRemovesNobody(t *testing.T) {
 		w.want(w.at("a", "ann=1", "zoe=9", "later=6*"), "sam: left-or-source-behind")
 		w.want(w.at("a", "ann=1", "zoe=9", "later=6*", "sam=5*"))
 	})
+	t.Run("restored with an old account that no run has seen", func(t *testing.T) {
+		w := newWorld(t, "sam")
+		l := w.at("a", "zoe=9", "sam=5*")
+		l.Accounts[1].Entry.Made = w.now
+		w.want(l)
+		w.want(w.at("a", "zoe=9", "stale=2"), "sam: left-or-source-behind")
+	})
 	t.Run("with a later account of its own", func(t *testing.T) {
 		w := hired(t)
 		w.want(w.at("b", "zoe=9", "later=6*"), "ann: left", "sam: left-or-source-behind")

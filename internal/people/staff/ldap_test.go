@@ -114,7 +114,7 @@ func TestDisabledAccountsAreKnown(t *testing.T) {
 		"pwdAccountLockedTime: 000001010000Z": false, "pwdAccountLockedTime: 20240101000000Z": true,
 		"pwdEndTime: 20200101000000Z": false, "pwdEndTime: 21200101000000Z": true,
 		"pwdAccountLockedTime: 00000101000000Z": false, "pwdEndTime: 202001011800Z": false, "pwdEndTime: 2020010118.5-05": false,
-		"krbPrincipalExpiration: 20200101000000Z": false, "krbPrincipalExpiration: 21200101000000Z": true,
+		"krbPrincipalExpiration: 20200101000000Z": false, "krbPrincipalExpiration: 21200101000000Z": true, "krbPrincipalExpiration: 19700101000000Z": true,
 		"nsAccountLock: TRUE": false, "nsAccountLock: false": true,
 		"shadowExpire: 1": false, "shadowExpire: -1": true, "shadowExpire: 99999": true,
 	}

@@ -56,24 +56,18 @@ func (s *sighting) heardBy(replicas []string, now stamp) bool {
 // endedBy reports whether the account was going to expire by some time.
 func (s *sighting) endedBy(now stamp) bool { return s.Ends != 0 && s.Ends <= now }
 
-// byArrival orders accounts by when a list first had them, and then by when they were made.
-func byArrival(a, b *person) int {
-	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Seen.Made, b.Seen.Made))
-}
-
 // A reading is a server's list, as a witness.
 type reading struct {
 	replicas []string
-	// newest is the last to arrive of the accounts that it has.
-	newest *person
-	now    stamp
+	// lastFirst and lastMade are the latest times at which one of its accounts was first seen, and was made.
+	lastFirst, lastMade, now stamp
 }
 
 func (r *register) reading(l List) reading {
-	read := reading{replicas: l.Replicas, newest: &person{}, now: r.now}
+	read := reading{replicas: l.Replicas, now: r.now}
 	for i := range r.people {
-		if p := &r.people[i]; p.State != absent && byArrival(p, read.newest) > 0 {
-			read.newest = p
+		if p := &r.people[i]; p.State != absent {
+			read.lastFirst, read.lastMade = max(read.lastFirst, p.First), max(read.lastMade, p.Seen.Made)
 		}
 	}
 	return read
@@ -88,7 +82,7 @@ func (r reading) mayLag(p *person) bool {
 	case !s.heardBy(r.replicas, r.now):
 		return true
 	case p.State == absent: // The same machine may have been restored, or be one of several behind a balancer.
-		return byArrival(r.newest, p) < 0
+		return r.lastFirst < p.First || r.lastMade < s.Made
 	}
 	return p.changed != 0 && p.changed < s.Changed
 }
