@@ -31,3 +31,26 @@ func LANs(r *roster.Roster, target End) (ends []End) {
 func narrows(part, whole netip.Prefix) bool {
 	return part.Overlaps(whole) && part.Bits() > whole.Bits()
 }
+
+// A Crossing is a rule between two machines behind one gateway. Their packets enter no tunnel, so the guards apply it, and not the gate.
+type Crossing struct {
+	From  netip.Prefix       `json:"from"`
+	To    netip.Prefix       `json:"to"`
+	Proto uint8              `json:"proto,omitempty"`
+	Ports []roster.PortRange `json:"ports,omitempty"`
+}
+
+// Crossings returns those of some rules for the subnets that this device routes or stands by for.
+func (l *Layout) Crossings(wanted func(*roster.Rule) bool) (all []Crossing) {
+	gateway, ok := l.Roster.Member(l.Principal)
+	if !ok || len(gateway.Routes) == 0 {
+		return nil
+	}
+	anyHost := End{gateway, netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
+	eachGrant(l.Roster, anyHost, anyHost, wanted, func(g Grant) bool {
+		rule := g.rule(l.Roster)
+		all = append(all, Crossing{rule.From.Subnet, rule.To.Subnet, rule.Proto, rule.Ports})
+		return true
+	})
+	return all
+}

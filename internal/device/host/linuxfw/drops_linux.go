@@ -17,6 +17,7 @@ import (
 const (
 	droppedIn, droppedOut, droppedNames = "dropped-in", "dropped-out", "dropped-names"
 	droppedNAT, droppedAnswers          = "dropped-nat", "dropped-answers"
+	droppedInward                       = "dropped-inward"
 )
 
 var dropReasons = [...]struct{ set, text string }{
@@ -24,6 +25,7 @@ var dropReasons = [...]struct{ set, text string }{
 	{droppedOut, "packets that would have left in the clear with the mesh's addresses"},
 	{droppedNames, "DNS queries for mesh names that would have left in the clear"},
 	{droppedNAT, "other machines' packets to which NAT had given this device's mesh address, which only its containers and virtual machines may use"},
+	{droppedInward, "packets for a routed subnet that came by another link, and that no rule allows"},
 	{droppedAnswers, "UDP answers for a LAN with a routed subnet's numbers, which would have gone to the mesh"},
 }
 

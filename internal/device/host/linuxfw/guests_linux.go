@@ -26,17 +26,17 @@ const (
 // container's veth. Nothing else tells that from the veth by which a router in a container reaches its LAN.
 var containerLinks = []string{"veth", "ve-", "cali", "lxc"}
 
-// ofGuest accepts a packet whose side s is a guest's link, and does otherwise with the rest.
-func (r ruleset) ofGuest(s side, otherwise phrase) []phrase {
+// ofGuest does one thing with a packet whose side s is a guest's link, and otherwise with the rest.
+func (r ruleset) ofGuest(s side, then, otherwise phrase) []phrase {
 	rules := []phrase{rule(s.in(ownSet), otherwise)}
 	for _, uplink := range r.Uplinks {
 		rules = append(rules, rule(s.linkAt(uplink), otherwise))
 	}
 	for _, bridge := range r.Guests {
-		rules = append(rules, rule(s.linkAt(bridge), accept))
+		rules = append(rules, rule(s.linkAt(bridge), then))
 	}
 	for _, prefix := range containerLinks {
-		rules = append(rules, rule(meta(s.linkName), is([]byte(prefix)...), accept))
+		rules = append(rules, rule(meta(s.linkName), is([]byte(prefix)...), then))
 	}
 	return append(rules, otherwise)
 }
@@ -49,7 +49,7 @@ func (r ruleset) lend() (rules []phrase) {
 	if r.Forwards { // a member may have called a port that is published
 		rules = append(rules, rule(reply, accept))
 	}
-	return append(rules, r.ofGuest(from, rule(to.link(r.tunnel), setMark(strangerMark), accept))...)
+	return append(rules, r.ofGuest(from, accept, rule(to.link(r.tunnel), setMark(strangerMark), accept))...)
 }
 
 // keepInTunnel marks both directions of a guest's flows under the mesh address. That address is given only

@@ -107,12 +107,15 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(comeChain, r.mayCome()...),
 		plain(leaveChain, r.mayLeave()...),
 		plain(unsureChain, r.unsure(refuse)...),
-		plain(fromGuestChain, r.ofGuest(from, back)...),
-		plain(toGuestChain, r.ofGuest(to, back)...),
+		plain(fromGuestChain, r.ofGuest(from, accept, back)...),
+		plain(toGuestChain, r.ofGuest(to, accept, back)...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
 		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
 		plain(callerChain, r.hearCaller()...),
+		plain(uninvitedChain, r.drop(droppedInward, family)...),
+		plain(crossChain, r.cross()...),
+		plain(inwardChain, r.inward()...),
 		plain("posing", r.drop(droppedNAT, family)...),
 		plain(toServedChain, r.byOwnLink(to, accept, back)...),
 		plain(fromServedChain, r.byOwnLink(from, back, jump("unwelcome"))...),
@@ -498,8 +501,8 @@ func staysOnLink() []phrase {
 
 // takeOn judges the source of a packet that is passed on.
 func (r ruleset) takeOn() []phrase {
-	return append(r.outOfTunnel(),
-		rule(hasMark(othersMark), accept), rule(from.in(ownSet), to.in(fencedSet), jump(fromServedChain)), jump(comeChain), jump("unwelcome"))
+	return slices.Concat(r.outOfTunnel(), []phrase{rule(hasMark(othersMark), accept)}, r.toBehind(),
+		[]phrase{rule(from.in(ownSet), to.in(fencedSet), jump(fromServedChain)), jump(comeChain), jump("unwelcome")})
 }
 
 // outOfTunnel passes what the tunnel has brought on to a served host, a guest or a published port, and to nobody else.

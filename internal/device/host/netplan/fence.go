@@ -28,7 +28,9 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
-	Since   policy.Since   `json:"since,omitzero"`
+	// Crossings are as in Behind.
+	Crossings []policy.Crossing `json:"crossings,omitempty"`
+	Since     policy.Since      `json:"since,omitzero"`
 	Learned
 }
 
@@ -96,6 +98,7 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: l.Roster.Principal(self).Routes, Since: f.Since, Learned: f.Learned,
+		Crossings: l.Crossings(func(rule *roster.Rule) bool { return !rule.Timed() }),
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {

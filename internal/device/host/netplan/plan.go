@@ -45,8 +45,7 @@ type Plan struct {
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
-	// unproved would be the Reaches if the machine were not astray.
-	unproved []Reach
+	Behind  Behind
 	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
 	Onward []netip.Addr
 	// Returns lead answers to the mesh's addresses back through the gateway, and Outward are the routers that must not get those. Both last as Proved does.
@@ -120,6 +119,8 @@ type Situation struct {
 	MACs     map[Uplink]string
 	SignIn   []Opening
 	Settings hostconf.Settings
+	// Timed is as in Behind.
+	Timed []policy.Crossing
 	// TrustsNamedLinks is true on a system where a proof ends with the daemon. The owner's word for a subnet's link stands in for a proof there.
 	TrustsNamedLinks bool
 }
@@ -133,6 +134,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		return Plan{}
 	}
 	var unproved Plan
+	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed}
 	if s.Astray {
 		unproved, f = serving(f.Served, n, s.Settings.Subnets), f.unserved()
 	}
@@ -140,7 +142,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
 		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
-		Served: f.Served, unproved: unproved.Reaches, Obstacles: unproved.Obstacles, Forwards: n.Forwards, Since: f.Since,
+		Served: f.Served, Obstacles: unproved.Obstacles, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
 	switch {
@@ -174,6 +176,8 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)
 	p.serve(n, s.Settings.Subnets)
+	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
+	p.Behind = behind
 	if p.Unsure {
 		p.Nearby = n.nearby()
 		p.warn("this device does not know the mesh's addresses yet, so it forwards nothing by its default route, and opens nothing to a private address there. " +

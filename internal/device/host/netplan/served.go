@@ -116,14 +116,14 @@ func narrowestFirst(a, b netip.Prefix) int {
 
 // LeadsTo reports whether the hosts are reached by a link, perhaps through a router.
 func (p Plan) LeadsTo(link int, hosts netip.Prefix) bool {
-	return slices.ContainsFunc(slices.Concat(p.Reaches, p.unproved), func(r Reach) bool {
+	return slices.ContainsFunc(p.Behind.Reaches, func(r Reach) bool {
 		return r.Hosts.Overlaps(hosts) && slices.Contains(r.Links, link)
 	})
 }
 
 // IsHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) IsHome(link int, hosts netip.Prefix) bool {
-	for _, r := range slices.Concat(p.Reaches, p.unproved) {
+	for _, r := range p.Behind.Reaches {
 		if !r.Hosts.Overlaps(hosts) || r.Hosts.IsSingleIP() && r.Hosts != hosts {
 			continue
 		}

@@ -1,0 +1,79 @@
+package guards
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"qmesh/e2e/rig"
+	ns "qmesh/internal/proof/netnstest"
+)
+
+// The gateway is the ordinary router of an office and of an imaging LAN.
+func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	const allowed, other, web, atPC = "192.168.1.9:7", "192.168.1.9:23", "10.0.0.2:7", "192.168.2.9:7"
+	m, office := ns.NewMesh(t, 1), ns.NewSwitch(t)
+	outside, gateway := m.NewHost("web"), m.Gateway
+	outside.Echo(web)
+	outside.Shell("ip route add 192.168.0.0/16 via 10.0.0.1")
+	box, _ := routedBox(t, gateway, "box")
+	box.Echo(allowed)
+	box.Echo(other)
+	gateway.Plug(office, "192.168.2.1/24").Shell("nft 'table ip nat { chain pre { type nat hook prerouting priority -100; tcp dport 8007 dnat to " + allowed + "; }; }'")
+	pc := ns.NewHost(t, "pc").Plug(office, "192.168.2.9/24")
+	pc.Shell("ip route add default via 192.168.2.1")
+	pc.Echo(atPC)
+	rig.MustEcho(t, pc, "tcp", other, 100)
+	change := func(args ...string) {
+		m.Change(args...)
+		gateway.Status() // which waits for the guards
+	}
+	ordinary := func() {
+		t.Helper()
+		for _, network := range []string{"tcp", "udp"} {
+			rig.MustEcho(t, box, network, web, 3000)
+			rig.MustEcho(t, pc, network, web, 100)
+			rig.MustNotEcho(t, pc, network, other)
+		}
+		rig.MustNotEcho(t, outside, "udp", allowed)
+		rig.MustEcho(t, outside, "tcp", "10.0.0.1:8007", 100)
+	}
+
+	change("route", "add", "gateway", "192.168.1.0/24")
+	ordinary()
+	rig.MustEcho(t, box, "tcp", atPC, 100)
+	gateway.Await("the drops", rig.Warns("192.168.2.9 to 192.168.1.9"))
+
+	change("route", "add", "gateway", "192.168.2.0/24")
+	rig.MustNotEcho(t, pc, "tcp", allowed)
+	rig.MustNotEcho(t, box, "tcp", atPC)
+
+	const rule = "192.168.2.9 -> 192.168.1.0/24 tcp/7"
+	change("rules", "add", "clinic", rule)
+	open, err := pc.Dial("tcp", allowed, 5*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer open.Close()
+	rig.MustNotEcho(t, pc, "udp", allowed)
+	gateway.Daemon.Stop(os.Kill)
+	ordinary()
+	if err := rig.RoundTrip(open, 100, 5*time.Second); err != nil {
+		t.Errorf("with no daemon: %v", err)
+	}
+	gateway.Up()
+
+	change("rules", "add", "clinic", "192.168.2.9 -> 192.168.1.9 udp/7 until 2099-01-01T00:00Z", "192.168.2.9 -> 192.168.1.9 tcp/23 from 2099-01-01T00:00Z")
+	change("rules", "remove", "clinic", rule)
+	if err := rig.RoundTrip(open, 100, 5*time.Second); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("with its rule withdrawn, the connection got %v", err)
+	}
+	ns.Eventually(t, "the timed rule", func() error { return rig.Echoes(pc, "udp", allowed, 100) })
+	rig.MustNotEcho(t, pc, "tcp", other)
+	gateway.Daemon.Stop(os.Kill)
+	rig.MustNotEcho(t, pc, "udp", allowed)
+}
