@@ -39,6 +39,9 @@ func (p *Pass) Gone(address netip.Addr) wire.Refusal {
 
 // Opens says why the gate would refuse a new flow, or "". It records nothing.
 func (p *Pass) Opens(src, dst netip.Addr, s Service) wire.Refusal {
+	if src.Is4() && dst.Is4() {
+		defer p.restore(p.between(src.As4(), dst.As4()))
+	}
 	for _, address := range []netip.Addr{src, dst} {
 		if refusal := p.Holder(address); refusal != "" {
 			return refusal

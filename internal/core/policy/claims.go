@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/gaissmai/bart"
+
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -50,9 +52,15 @@ func (l *Layout) recall(last *Layout) {
 	for _, use := range m.Used {
 		known[use] = true
 	}
-	for _, route := range l.Routes {
+	routes := slices.Clip(l.Routes)
+	for _, phone := range l.Phones(l.Principal) {
+		if seen, ok := l.phones[phone.Addr.As4()]; ok {
+			routes = append(routes, seen.Routes...)
+		}
+	}
+	for _, route := range routes {
 		if use := (Use{route.Hosts, route.Member.Networks[0]}); !known[use] {
-			m.Used = append(m.Used, use)
+			m.Used, known[use] = append(m.Used, use), true
 		}
 	}
 	if last.Roster == nil {
@@ -84,7 +92,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	if v.Position >= l.position && l.holdsFor(v.Roster, v.Self) {
 		same := *l
 		same.Roster, same.position = v.Roster, v.Position
-		return &same
+		return same.shareWithPhones()
 	}
 	last, memory := l, l.Memory
 	l = memory.Layout(v.Roster, v.Self)
@@ -95,7 +103,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	} else if l.steady = reflect.DeepEqual(l.Memory, memory); !l.steady {
 		l.Memory.Since = l.Since()
 	}
-	return l
+	return l.shareWithPhones()
 }
 
 // A Claim is a subnet whose packets go through the tunnel or nowhere.
@@ -145,9 +153,13 @@ func standIn(r *roster.Roster, v roster.Vacancy) End {
 func (l *Layout) claim(o outlook, memory Memory) {
 	all := allClaims(l.Roster, memory)
 	l.Memory, l.contest = Memory{}, o.contest(all)
-	known := memory.recollect(l.Roster)
+	known, callers := memory.recollect(l.Roster), o.callers(all)
 	for _, c := range all {
-		if !l.contest.holds(c) && !known.holds(c) {
+		switch {
+		case l.contest.holds(c):
+		case slices.ContainsFunc(callers, func(phone caller) bool { return phone.holds(c) }):
+			l.phonesOnly = append(l.phonesOnly, c)
+		case !known.holds(c):
 			continue
 		}
 		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, Known{c.Member.Vacate(c.Hosts), known.ids[c.route()]})
@@ -161,17 +173,28 @@ func (l *Layout) claim(o outlook, memory Memory) {
 			continue
 		}
 		if alias, ok := l.Roster.Alias(c.Member, c.Hosts); ok {
-			l.lookup.Insert(alias.Range, entrance{c.Member, alias})
-		}
-		if l.contest.open[c] && !l.Shadowed(c) {
-			l.Routes = append(l.Routes, c.End)
-			l.lookup.Insert(c.Hosts, entrance{c.Member, roster.Alias{Subnet: c.Hosts, Range: c.Hosts}})
+			l.aliases.Insert(alias.Range, entrance{c.Member, alias})
 		}
 	}
+	l.Routes, l.plain = l.lead(l.contest)
+	l.phones = map[[4]byte]*Layout{}
+	l.placePhones(callers)
 	l.claimUntraced(known)
 	for _, subnet := range l.Subnets() {
 		l.Warnings = append(l.Warnings, l.contest.meaning(subnet).warnings(l.Roster)...)
 	}
+}
+
+// lead returns the subnets to which plain addresses lead under a contest. This device's own need no rule for that, but only no rival.
+func (l *Layout) lead(t *contest) (routes []End, plain *bart.Table[entrance]) {
+	plain = new(bart.Table[entrance])
+	for _, c := range l.Claims {
+		if (t.open[c] || !c.Vacant && c.Member.Key == l.Principal) && !t.shadowed(c) {
+			routes = append(routes, c.End)
+			plain.Insert(c.Hosts, entrance{c.Member, roster.Alias{Subnet: c.Hosts, Range: c.Hosts}})
+		}
+	}
+	return routes, plain
 }
 
 // Subnets lists the plain addresses that this device has business with, ambiguous or not.
@@ -185,7 +208,7 @@ func (l *Layout) Subnets() (all []netip.Prefix) {
 // Former reports whether only its memory makes this device claim the whole of a subnet.
 func (l *Layout) Former(hosts netip.Prefix) bool {
 	_, current := l.contest.claims.LookupPrefix(hosts)
-	return !current
+	return !current && !slices.ContainsFunc(l.phonesOnly, func(c Claim) bool { return c.Hosts == hosts })
 }
 
 // Shadowed reports whether any of a claim's plain addresses stand for another gateway's machines, or might.

@@ -180,7 +180,7 @@ func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
 	if h.role == opening || h.role == stateless || cutOff {
 		return false
 	}
-	if to, _, ok := p.layout.Locate(addr(h.dst)); ok && p.layout.Holds(to) {
+	if to, _, ok := p.layout.Locate(addr(h.dst)); ok && p.layout.Holds(to) && !p.layout.apart(to) {
 		h.dst = to.Hosts.Addr().As4()
 	}
 	p.gate.mu.Lock()
@@ -249,8 +249,10 @@ func (p *Pass) Ended() (resets []Reset) {
 	}
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
-	aside := p.standsAside()
+	aside, own := p.standsAside(), p.layout
+	defer p.restore(own)
 	for key, f := range p.gate.table.flows {
+		p.layout = own.Between(key.src, key.dst)
 		if f.mirrored && aside { // the partner tells them
 			continue
 		}
@@ -278,8 +280,12 @@ func (p *Pass) Ended() (resets []Reset) {
 			if end.via != nil && f.alias != [4]byte{} {
 				from = f.alias
 			}
+			to := addr(sent.src)
+			if at, _, _ := p.layout.Locate(to); end.via == nil && p.layout.apart(at) {
+				to = at.Hosts.Addr()
+			}
 			resets = append(resets, Reset{
-				From: netip.AddrPortFrom(addr(from), sent.dport), To: netip.AddrPortFrom(addr(sent.src), sent.sport), Via: end.via,
+				From: netip.AddrPortFrom(addr(from), sent.dport), To: netip.AddrPortFrom(to, sent.sport), Via: end.via,
 				Expects: uint32(expects), Unheard: expects == 0, Opener: i == 0, Unforeseen: f.outlivedStack || successor != nil,
 				BySuccessor: successor != nil, Acks: uint32(f.ends[1-i].expects.Load()), sent: sent,
 			})

@@ -129,6 +129,7 @@ func (p *Pass) Now() clock.Time { return p.now }
 // Until returns the reading of clock.Time.Boot at which a lapse would refuse a packet that Check has passed.
 func (p *Pass) Until(packet []byte) time.Duration {
 	h, _ := parse(packet)
+	defer p.restore(p.between(h.src, h.dst))
 	from, _, _, _ := p.place(h.src)
 	to, _, _, _ := p.place(h.dst)
 	if p.leaders.lapseAllows(p.view, p.now, from, to) {
@@ -139,11 +140,13 @@ func (p *Pass) Until(packet []byte) time.Duration {
 
 // Carries says why no packet may pass between two addresses now, whatever the rules, or "".
 func (p *Pass) Carries(src, dst [4]byte) wire.Refusal {
+	defer p.restore(p.between(src, dst))
 	verdict, _, _ := p.route(src, dst, func(*roster.Member, netip.Prefix) bool { return true })
 	return verdict.Refusal
 }
 
 func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
+	defer p.restore(p.between(h.src, h.dst))
 	verdict, from, to := p.route(h.src, h.dst, origin)
 	if verdict.Refusal == "" {
 		p.untranslate(&h, verdict, from, to)

@@ -34,7 +34,7 @@ func addresses(r *roster.Roster, near, far End) bool {
 	if !far.Routed() || far.Aliased(r) {
 		return true
 	}
-	found, _, ok := NewLayout(r, viewpoint(r, near.Member).Key).Locate(far.Hosts.Addr())
+	found, _, ok := NewLayout(r, near.Member.Key).Locate(far.Hosts.Addr())
 	return ok && found.Member.Key == far.Member.Key
 }
 

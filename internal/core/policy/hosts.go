@@ -87,7 +87,7 @@ func aliasRange(r *roster.Roster, route End) netip.Prefix {
 	return alias.Range
 }
 
-// viewpoint returns the daemon that decides where a member's packets go: its own, or a phone's gateway.
+// viewpoint returns the daemon that routes a member's packets: its own, or a phone's gateway.
 func viewpoint(r *roster.Roster, m *roster.Member) *roster.Member {
 	if gateway, ok := r.Member(m.Via); ok {
 		return gateway

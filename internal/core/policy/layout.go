@@ -32,7 +32,13 @@ type Layout struct {
 
 	position uint64
 	contest  *contest
-	lookup   *bart.Table[entrance]
+	// aliases and plain lead from the subnets' unique addresses, and from their plain ones.
+	aliases, plain *bart.Table[entrance]
+	// phones holds the layouts of this gateway's phones, by address, where those differ from its own. phone is true of them.
+	phones map[[4]byte]*Layout
+	phone  bool
+	// phonesOnly holds the claims with which only its phones have business.
+	phonesOnly []Claim
 	// steady means that it was made from the same Memory as it leaves.
 	steady bool
 }
@@ -48,13 +54,14 @@ func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout
 
 // Layout lays r out for the device self.
 func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self, Principal: self, Memory: memory, contest: &contest{}, lookup: new(bart.Table[entrance])}
+	l := &Layout{Roster: r, Self: self, Principal: self, Memory: memory, contest: &contest{}}
+	l.aliases, l.plain = new(bart.Table[entrance]), new(bart.Table[entrance])
 	if me, ok := r.Member(self); ok {
 		o := newOutlook(r, me)
 		l.Principal, l.Ranges = o.principal.Key, o.ranges()
 		l.claim(o, memory)
 	}
-	return l
+	return l.shareWithPhones()
 }
 
 // holdsFor reports whether laying out another roster would give the same. It does for most entries,
@@ -99,9 +106,9 @@ type outlook struct {
 	r *roster.Roster
 	// principal is the gateway that me stands by for, or else me.
 	me, principal *roster.Member
-	// local holds the device, its subnets and its phones.
+	// local holds the device and its subnets.
 	local []End
-	// near holds their networks, and those that a rule connects with one.
+	// near holds their networks and its phones', and those that a rule connects with one.
 	near map[string]bool
 	// everyone makes every network near.
 	everyone bool
@@ -112,12 +119,9 @@ func newOutlook(r *roster.Roster, me *roster.Member) outlook {
 	for _, route := range o.principal.Routes {
 		o.local = append(o.local, End{o.principal, route})
 	}
-	for _, phone := range r.Phones(o.principal.Key) {
-		o.local = append(o.local, Own(phone))
-	}
 	mine := map[string]bool{}
-	for _, e := range o.local {
-		for _, name := range e.Member.Networks {
+	for _, m := range append([]*roster.Member{me, o.principal}, r.Phones(o.principal.Key)...) {
+		for _, name := range m.Networks {
 			mine[name] = true
 		}
 	}
@@ -179,7 +183,10 @@ func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
 	if m, ok := l.Roster.ByAddr(addr); ok {
 		return Own(m), single(addr), true
 	}
-	e, ok := l.lookup.Lookup(addr)
+	e, ok := l.aliases.Lookup(addr)
+	if !ok {
+		e, ok = l.plain.Lookup(addr)
+	}
 	if !ok {
 		return End{}, netip.Prefix{}, false
 	}

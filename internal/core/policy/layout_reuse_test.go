@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/gaissmai/bart"
 	"pgregory.net/rapid"
 
 	"qmesh/internal/base/wire"
@@ -44,7 +45,7 @@ func TestALayoutThatIsKeptMatchesOneMadeAfresh(t *testing.T) {
 				v.Roster, _ = v.Roster.Apply(c)
 				v.Position, afresh.steady = v.Position+1, false
 				last := kept
-				if kept, afresh = kept.next(&v), afresh.next(&v); kept.lookup == last.lookup {
+				if kept, afresh = kept.next(&v), afresh.next(&v); kept.plain == last.plain {
 					reused++
 				}
 				if got, want := shown(kept), shown(afresh); !reflect.DeepEqual(got, want) {
@@ -60,8 +61,13 @@ func TestALayoutThatIsKeptMatchesOneMadeAfresh(t *testing.T) {
 
 func shown(l *Layout) []any {
 	all := []any{l.Principal, l.Ranges, l.Routes, l.Claims, l.Warnings, l.Memory, l.Subnets(), l.Since()}
-	for prefix, e := range l.lookup.AllSorted() {
-		all = append(all, fmt.Sprintf("%s %p %v", prefix, e.gateway, e.Alias))
+	for _, table := range []*bart.Table[entrance]{l.aliases, l.plain} {
+		for prefix, e := range table.AllSorted() {
+			all = append(all, fmt.Sprintf("%s %p %v", prefix, e.gateway, e.Alias))
+		}
+	}
+	for _, seen := range l.phones { // there is one at most
+		all = append(all, seen.Roster == l.Roster, shown(seen))
 	}
 	return all
 }

@@ -34,11 +34,10 @@ func Moves(before, after *roster.Roster) []Move {
 	}
 	byKind, byText := map[[2]string][]*Move{}, map[string]*Move{}
 	for old, m := range mayMove(before, after) {
-		a, b := viewpoint(before, old), viewpoint(after, m)
-		kind := [2]string{was.kind(a), now.kind(b)}
+		kind := [2]string{was.kind(old), now.kind(m)}
 		if _, known := byKind[kind]; !known {
 			byKind[kind] = nil
-			for _, move := range compare(after, was.contest(a), now.contest(b), shared) {
+			for _, move := range compare(after, was.contest(old), now.contest(m), shared) {
 				byText[move.Text] = cmp.Or(byText[move.Text], &move)
 				byKind[kind] = append(byKind[kind], byText[move.Text])
 			}
@@ -60,16 +59,10 @@ func Moves(before, after *roster.Roster) []Move {
 
 // mayMove yields, as each was and as it is, the members of both rosters to whom addresses may mean something else.
 func mayMove(before, after *roster.Roster) iter.Seq2[*roster.Member, *roster.Member] {
-	changed := map[wire.Key]bool{} // with the gateways of those that are phones, and all those gateways' phones
+	changed := map[wire.Key]bool{}
 	for _, pair := range [][2]*roster.Roster{{before, after}, {after, before}} {
 		for key := range pair[1].Changed(pair[0]) {
-			m, _ := pair[0].Member(key)
-			changed[key], changed[m.Via] = true, true
-		}
-	}
-	for _, gateway := range slices.Collect(maps.Keys(changed)) {
-		for _, phone := range after.Phones(gateway) {
-			changed[phone.Key] = true
+			changed[key] = true
 		}
 	}
 	everyone := !sameSubnets(before, after)
@@ -107,8 +100,10 @@ type assessment struct {
 	named func() map[wire.Key]bool
 }
 
-func newAssessment(r *roster.Roster) assessment {
-	return assessment{r, allClaims(r, Memory{}), sync.OnceValue(func() map[wire.Key]bool {
+func newAssessment(r *roster.Roster) assessment { return assess(r, allClaims(r, Memory{})) }
+
+func assess(r *roster.Roster, claims []Claim) assessment {
+	return assessment{r, claims, sync.OnceValue(func() map[wire.Key]bool {
 		named := map[wire.Key]bool{}
 		for name := range r.NamingDevices() {
 			network, _ := r.Network(name)
@@ -122,7 +117,7 @@ func newAssessment(r *roster.Roster) assessment {
 
 // kind is equal for devices that no rule can tell apart.
 func (s assessment) kind(m *roster.Member) string {
-	if s.named()[m.Key] || m.IsStandby() || len(m.Routes)+len(s.r.Phones(m.Key)) > 0 {
+	if s.named()[m.Key] || m.IsStandby() || len(m.Routes) > 0 {
 		return m.Name
 	}
 	return fmt.Sprint(m.Networks, m.Tags)

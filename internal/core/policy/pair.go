@@ -174,6 +174,7 @@ func (p *Pass) Mirror(notes []Opening) {
 
 // crossesPair reports whether a connection has an end behind this device's pair, and none at this device, which keeps its own notes.
 func (p *Pass) crossesPair(key tuple) (behind bool) {
+	defer p.restore(p.between(key.src, key.dst))
 	for _, address := range [][4]byte{key.src, key.dst} {
 		end, _, ok := p.layout.Locate(addr(address))
 		if !ok || p.isSelf(end) {

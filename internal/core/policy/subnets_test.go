@@ -148,7 +148,8 @@ func randomChange(rng *rand.Rand, r *roster.Roster) (c roster.Change) {
 
 // clinicAt returns the clinic that a member's packets for an address reach, or "".
 func clinicAt(r *roster.Roster, m *roster.Member, address netip.Addr) string {
-	if end, _, ok := NewLayout(r, viewpoint(r, m).Key).Locate(address); ok {
+	end, _, ok := NewLayout(r, viewpoint(r, m).Key).Between(m.Addr.As4(), address.As4()).Locate(address)
+	if ok && (!m.Phone() || Touches(r, Own(m), End{end.Member, imaging[0]})) { // a gateway finds its own subnet even for a phone that no rule lets in
 		return end.Member.Networks[0]
 	}
 	return ""

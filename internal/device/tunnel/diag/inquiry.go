@@ -32,14 +32,15 @@ func (p *Prober) Inspect(f Flow) Finding {
 	if found.Userspace && f.Proto == policy.TCP && to == p.cfg.Self() {
 		found.Unserved = p.cfg.Userspace.Unserved(f.Port)
 	}
+	layout := p.cfg.Layout().Between(f.From, f.To)
 	for _, address := range []netip.Addr{from, to} {
 		carrier, carried := pass.Carrier(address)
 		here := carried && carrier.Key == v.Self
 		if m, ok := v.Roster.ByAddr(address); ok && m.Phone() && here && !p.cfg.Connected(m.Key) {
 			found.Absent = append(found.Absent, m.Key)
 		}
-		end, _, ok := p.cfg.Layout().Locate(address)
-		own := ok && p.cfg.Layout().Holds(end)
+		end, _, ok := layout.Locate(address)
+		own := ok && layout.Holds(end)
 		if own {
 			address = end.Hosts.Addr() // as this machine knows it
 		}

@@ -69,7 +69,8 @@ func (t *Batch) End() {
 		wait.Signal(j.changed)
 	}
 	for i := range t.sums[:t.used] {
-		t.sums[i].enter(j.recent, layout, now)
+		s := &t.sums[i]
+		s.enter(j.recent, layout.Between(s.Src, s.Dst), now)
 	}
 	j.hot.Unlock()
 	t.used = 0
