@@ -201,8 +201,8 @@ func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
 	if l.contest.ambiguous(addr) {
 		return ErrAmbiguous
 	}
-	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {
-		return wire.ErrBarred // it was given out once
+	if l.Roster.Gave(addr) {
+		return wire.ErrBarred
 	}
 	claimed := slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Hosts.Contains(addr) })
 	if _, routed := HostAt(l.Roster, addr); routed || claimed {

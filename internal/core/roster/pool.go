@@ -47,6 +47,11 @@ func (p Pool) Used() int {
 // Resolver returns the address in the pool that no member ever gets.
 func (p Pool) Resolver() netip.Addr { return p.Range.Addr().Next() }
 
+// Gave reports whether a member has, or has had, an address.
+func (r *Roster) Gave(a netip.Addr) bool {
+	return slices.ContainsFunc(r.Pools(), func(p Pool) bool { return p.Resolver().Less(a) && !p.Last.Less(a) })
+}
+
 // drawnOn yields the pools that a network, or with "" the organisation, takes addresses from, in the order in which it does.
 // That is the newest, and from format 4 then the older ones. Only a draft may change them.
 func (r *Roster) drawnOn(owner string) iter.Seq[*Pool] {

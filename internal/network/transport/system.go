@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/time/rate"
 
+	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
@@ -25,6 +26,8 @@ type system struct {
 	host     hostWatch
 	nat64    nat64
 	proxy    *webProxy
+	// view may be nil.
+	view func() *view.View
 	// newSorter lets tests on Linux run what other systems do.
 	newSorter func(*udp.Conn, uint32) *Sorter
 }
@@ -38,6 +41,12 @@ func newSystem(endpoint bool, logger *slog.Logger) *system {
 	n.nat64.lookUp = net.DefaultResolver.LookupNetIP
 	proxy.isLocal = func(addr netip.Addr) bool { return n.host.now().isLocal(addr.Unmap()) }
 	return n
+}
+
+// onlyInMesh reports whether an address is a member's, and no neighbour's. The guards let this socket past them, so a
+// datagram for it would leave by the router. One may be asked for, as in answer to a phone whose tunnel has carried its own packets.
+func (n *system) onlyInMesh(to netip.Addr) bool {
+	return n.view != nil && n.view().Roster.Gave(to) && !n.host.now().isLocal(to)
 }
 
 func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {

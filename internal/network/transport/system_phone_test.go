@@ -3,6 +3,9 @@ package transport
 import (
 	"net/netip"
 	"testing"
+
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/view"
 )
 
 func TestAPhoneHearsOnlyFromTheMainPort(t *testing.T) {
@@ -27,5 +30,27 @@ func TestAPhoneIsAnsweredFromTheAddressThatItDialled(t *testing.T) {
 	s.heard(s.main, call)
 	if s.pin(call.from); !s.remotes.get(call.from).called {
 		t.Error("a gateway with no endpoint leaves the address to the host")
+	}
+}
+
+func TestNoDatagramLeavesForAMembersMeshAddress(t *testing.T) {
+	t.Parallel()
+	org := chaintest.New(chaintest.Spec{Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 2)})
+	member, _ := org.Head.Roster.ByName("clinic-1-gateway")
+	v := &view.View{Roster: org.Head.Roster}
+	s := &systemSocket{system: &system{proxy: new(webProxy), view: func() *view.View { return v }}, main: new(systemPort)}
+	s.host.state.Store(new(hostState))
+	s.latest.Store(s.main)
+	leaves := func(to netip.Addr) bool {
+		return s.wayOut(make([]byte, 32), netip.AddrPortFrom(to, DefaultPort)).port != nil
+	}
+	if leaves(member.Addr) {
+		t.Error("one leaves by the router")
+	}
+	if !leaves(v.Roster.Pools()[0].Last.Next()) {
+		t.Error("none leaves for a host whose address only lies in the range")
+	}
+	if s.host.state.Store(&hostState{prefixes: []netip.Prefix{netip.PrefixFrom(member.Addr, 24)}}); !leaves(member.Addr) {
+		t.Error("none leaves for a neighbour on a LAN with the mesh's numbers")
 	}
 }

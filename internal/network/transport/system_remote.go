@@ -128,7 +128,7 @@ func (s *systemSocket) isCall(p *systemPort, d datagram, awaited bool) bool {
 	return !awaited || routeTo(d.from.Addr(), netip.Addr{}).source != d.at.addr
 }
 
-// A wayOut is how one write leaves. It has no port if the address is only reached by a proxy.
+// A wayOut is how one write leaves. It has no port if the address is only reached by a proxy, or by the tunnel.
 type wayOut struct {
 	to     netip.AddrPort
 	remote *remote
@@ -146,7 +146,7 @@ func (w wayOut) plain() bool {
 
 // wayOut counts the packet as sent.
 func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
-	if s.proxy.standsIn(to.Addr()) {
+	if s.proxy.standsIn(to.Addr()) || s.onlyInMesh(to.Addr()) {
 		return wayOut{to: to}
 	}
 	host, r, now := s.host.now(), s.remotes.get(to), time.Now()
