@@ -95,9 +95,11 @@ type Notifier struct {
 	budget budget
 	// waiting is what Update gave, and passing what Tell gave and no post has carried yet.
 	waiting, passing []*pending
-	arrivals         int
-	failure          error
-	shelf            Shelf
+	// dark repeats each site's unended alarm.
+	dark     []*pending
+	arrivals int
+	failure  error
+	shelf    Shelf
 	// unended holds the alarms that the hook has been told of, or will be, and not of their end. Its keys are the shelf's.
 	unended map[string]view.Event
 }
@@ -232,7 +234,7 @@ func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...r
 
 // queue returns what is still to be posted at a rank.
 func (n *Notifier) queue(r rank) []*pending {
-	return lists.Filter(slices.Concat(n.passing, n.waiting), func(p *pending) bool { return p.rank() == r && (p.untold() || !p.Once) })
+	return lists.Filter(slices.Concat(n.passing, n.waiting, n.dark), func(p *pending) bool { return p.rank() == r && (p.untold() || !p.Once) })
 }
 
 // next returns what a lane is to post now, with a copy of it, or else how long to wait.
@@ -304,7 +306,7 @@ func (n *Notifier) failed(lane []rank, err error, retry time.Duration) {
 	defer n.mu.Unlock()
 	n.failure = err
 	again := time.Now().Add(retry)
-	for _, p := range slices.Concat(n.passing, n.waiting) {
+	for _, p := range slices.Concat(n.passing, n.waiting, n.dark) {
 		if slices.Contains(lane, p.rank()) && p.due.Before(again) {
 			p.due = again
 		}

@@ -93,7 +93,7 @@ func TestAnAlarmThatWasPostedIsKeptUntilItEnds(t *testing.T) {
 			for _, e := range events {
 				n.Tell(e)
 			}
-			ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+			ctx, stop := context.WithTimeout(t.Context(), time.Hour/2) // before the site is repeated
 			defer stop()
 			n.Run(ctx)
 			return dark

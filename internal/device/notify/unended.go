@@ -2,6 +2,7 @@ package notify
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -29,14 +30,29 @@ func (n *Notifier) follow(e view.Event, changes *store.Batch) {
 	switch name := n.unendedKey(e); e.Kind {
 	case view.SiteDark, view.Quarantined:
 		if data, err := json.Marshal(e); err == nil { // it could not be posted either
-			n.unended[name] = e
+			n.begin(name, e)
 			changes.Put(name, data)
 		}
 	case view.SiteBack, view.Released, view.Barred:
-		delete(n.unended, name)
+		n.end(name)
 		changes.Delete(name)
 	default:
 	}
+}
+
+// begin has a dark site repeated as a routine matter is. It may last for days, and must not use up what thefts need.
+func (n *Notifier) begin(name string, e view.Event) {
+	n.end(name)
+	if n.unended[name] = e; e.Kind == view.SiteDark {
+		e.Detail = fmt.Sprintf("%s has been dark since %s; see 'qmesh status --sites'", e.Site, e.Time.UTC().Format("2006-01-02 15:04 MST"))
+		now := time.Now()
+		n.dark = append(n.dark, &pending{Matter: Matter{Name: name, Event: e}, told: now, due: now.Add(longest * n.every)})
+	}
+}
+
+func (n *Notifier) end(name string) {
+	delete(n.unended, name)
+	n.dark = slices.DeleteFunc(n.dark, func(p *pending) bool { return p.Name == name })
 }
 
 func resumeUnended(notifiers []*Notifier, shelf Shelf, changes *store.Batch) error {
@@ -49,7 +65,7 @@ func resumeUnended(notifiers []*Notifier, shelf Shelf, changes *store.Batch) err
 		if i < 0 || json.Unmarshal(pair.Value, &e) != nil {
 			changes.Delete(pair.Key)
 		} else {
-			notifiers[i].unended[pair.Key] = e
+			notifiers[i].begin(pair.Key, e)
 		}
 	}
 	return nil
