@@ -8,7 +8,7 @@ import (
 // spare is how many more of one caller's connections may wait, and how many places a listener then has left for other callers.
 const spare = 512
 
-// callers holds each address to MaxConnections at once.
+// callers holds each address to MaxConnections at once. Loopback is exempt, since every program on this machine calls from there.
 type callers struct {
 	mu     sync.Mutex
 	byHost map[string]*caller
@@ -23,6 +23,10 @@ type caller struct {
 // serve runs handle in a connection's turn, or resets the connection if too many of its caller's wait.
 func (s *callers) serve(c net.Conn, handle func()) {
 	host, _, _ := net.SplitHostPort(c.RemoteAddr().String()) // all that have none are one caller
+	if net.ParseIP(host).IsLoopback() {
+		handle()
+		return
+	}
 	from, room := s.count(host, 1)
 	defer s.count(host, -1)
 	if !room {
