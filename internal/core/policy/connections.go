@@ -124,7 +124,7 @@ func (p *Pass) guessesAgain(f *flow, h *header) bool {
 // continues reports whether a connection is the one that it was, and may be opened, whoever opened it.
 func (p *Pass) continues(key tuple, f *flow, opener, other End, mayOpen func(key tuple, opener, other End) bool) bool {
 	// What is left of a connection must not follow its address to another gateway.
-	if !p.isHeldBy(opener, f.opener) || !p.isHeldBy(other, f.other) || p.orphaned(f, opener, other) {
+	if !p.isHeldBy(opener, f.opener) || !p.isHeldBy(other, f.other) || p.orphaned(f, opener, other) || p.lostAlias(f) {
 		return false
 	}
 	return mayOpen(key, opener, other) && (f.certain || mayOpen(key.reverse(), other, opener))

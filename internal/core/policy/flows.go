@@ -265,10 +265,23 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 			f.undated = !f.allowed && p.continues(key, f, opener, other, p.awaitsDate)
 		} else {
 			f.allowed = p.allows(key, opener, other)
+			// A routed machine that called takes a source afresh, if the one that it has may no longer mean it.
+			if rosterChanged && opener.Routed() && (f.alias == [4]byte{} || p.lostAlias(f)) {
+				f.answered = false
+			}
 		}
 		f.timed = p.timed
 	}
 	return f
+}
+
+// lostAlias reports whether a flow's unique address has gone with its route, as when that was widened.
+func (p *Pass) lostAlias(f *flow) bool {
+	if f.alias == [4]byte{} {
+		return false
+	}
+	at, _, _ := p.layout.Locate(addr(f.alias))
+	return !p.layout.Holds(at)
 }
 
 func holder(e End) [4]byte { return e.Member.Addr.As4() }

@@ -2,9 +2,12 @@ package policy
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 // LANs returns the routed ends in which a gateway or its standby may have an address of its own: each of its subnets, and
@@ -48,9 +51,25 @@ func (l *Layout) Crossings(wanted func(*roster.Rule) bool) (all []Crossing) {
 	}
 	anyHost := End{gateway, netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
 	eachGrant(l.Roster, anyHost, anyHost, wanted, func(g Grant) bool {
-		rule := g.rule(l.Roster)
-		all = append(all, Crossing{rule.From.Subnet, rule.To.Subnet, rule.Proto, rule.Ports})
+		all = append(all, crossingOf(new(g.rule(l.Roster))))
 		return true
 	})
 	return all
+}
+
+func crossingOf(rule *roster.Rule) Crossing {
+	return Crossing{rule.From.Subnet, rule.To.Subnet, rule.Proto, rule.Ports}
+}
+
+// TimedCrossings returns those with a start or an end that are in force, and whether the clock alone could change that.
+func (l *Layout) TimedCrossings(v *view.View, now clock.Time) (inForce []Crossing, changing bool) {
+	extended := func(later *roster.Rule) bool {
+		return l.Crossings(func(earlier *roster.Rule) bool {
+			return v.HandsOver(earlier, later, now) && reflect.DeepEqual(crossingOf(earlier), crossingOf(later))
+		}) != nil
+	}
+	inForce = l.Crossings(func(rule *roster.Rule) bool {
+		return rule.Timed() && (v.InForce(rule, now) || v.MayHaveStarted(rule, now) && extended(rule))
+	})
+	return inForce, l.Crossings(func(rule *roster.Rule) bool { return rule.Timed() && !slices.Contains(v.Ended, rule.Ends) }) != nil
 }

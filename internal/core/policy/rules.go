@@ -66,7 +66,21 @@ func (g Grant) rule(r *roster.Roster) roster.Rule {
 // Allows finds what lets one end open a flow to another now. It does not ask
 // whether either is barred.
 func Allows(v *view.View, now clock.Time, from, to End, s Service) (Grant, bool) {
-	return findGrant(v.Roster, from, to, func(rule *roster.Rule) bool { return serves(rule, s) && v.InForce(rule, now) })
+	starting := false
+	grant, ok := findGrant(v.Roster, from, to, func(rule *roster.Rule) bool {
+		starting = starting || rule.Starts != 0
+		return serves(rule, s) && v.InForce(rule, now)
+	})
+	if ok || !starting {
+		return grant, ok
+	}
+	return findGrant(v.Roster, from, to, func(later *roster.Rule) bool {
+		if !serves(later, s) || !v.MayHaveStarted(later, now) {
+			return false
+		}
+		_, follows := findGrant(v.Roster, from, to, func(earlier *roster.Rule) bool { return serves(earlier, s) && v.HandsOver(earlier, later, now) })
+		return follows
+	})
 }
 
 // Touches reports whether either end may open any flow to the other, at some time.

@@ -314,6 +314,24 @@ func TestAMachineThatSendsFirstStillAnswersUnderTheAddressThatWasCalled(t *testi
 	s.passes("", s.udp(box, 7, laptop, 1), s.udp(unique, 7, laptop, 1))
 }
 
+func TestARoutedMachinesFlowsFollowAWiderRouteOrAreReset(t *testing.T) {
+	s := clinics(t, 1, 3, 1, 0, "gw0")
+	s.rules("hq", "network:c0,192.168.7.9 -> any any")
+	old := s.unique("192-168-7-9.c0")
+	s.passes("", s.udp(box, 1, "records", 7), s.udp(old, 1, "records", 7))
+	s.passes("records", s.udp("records", 7, old, 1), s.udp("records", 7, box, 1))
+	s.want("", "", s.tcp(box, 1, "records", 104, flagSYN))
+	s.want("", "records", s.tcp("records", 104, old, 1, flagSYN|flagACK))
+
+	s.edit(roster.MemberEdit{Key: s.key("gw0"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.6.0/23")}})
+	s.passes("", s.udp(box, 1, "records", 7), s.udp(old, 1, "records", 7))
+	s.edit(roster.MemberEdit{Key: s.key("gw0"), DropRoutes: imaging})
+	s.passes("", s.udp(box, 1, "records", 7), s.udp(s.unique("192-168-7-9.c0"), 1, "records", 7))
+	if v := s.verdict("", s.tcp(box, 1, "records", 104, flagACK)); !v.Over {
+		t.Errorf("the connection goes on under an address that is gone: %+v", v)
+	}
+}
+
 func TestASYNLosesItsOfferOfOtherPathsAndNoMore(t *testing.T) {
 	s := newSite(t, "archive")
 	syn := func(options string) []byte {

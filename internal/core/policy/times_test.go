@@ -65,6 +65,26 @@ func TestAConnectionUnderATimedRuleWaitsForTheDate(t *testing.T) {
 	}
 }
 
+func TestARuleThatStartsAsAnotherEndsLeavesNoGap(t *testing.T) {
+	s := newSite(t, "gateway")
+	const next = " from 2027-03-01T15:00Z until 2027-03-01T16:00Z"
+	const crossing = "192.168.7.1 -> 192.168.7.2 "
+	s.rules("north", "any -> any tcp/104"+twoHours, "any -> any tcp/22,104"+next, crossing+"udp"+twoHours, crossing+"udp"+next, crossing+"tcp"+next)
+	s.view.Origin, s.view.Doubt, s.now.Boot = noon.UnixMilli(), 200, 2*time.Hour
+	s.connect("laptop", "laptop", 1, "gateway", "")
+	s.now.Boot = 3*time.Hour + 100*time.Millisecond
+	if got := s.resets(); got != nil {
+		t.Errorf("it resets %v", got)
+	}
+	s.want("", "laptop", s.tcp("laptop", 1, "gateway", 104, flagACK))
+	s.want(ErrNoRule, "laptop", s.tcp("laptop", 1, "gateway", 22, flagSYN)) // which may not have started
+	if got, _ := s.gate.Layout(&s.view).TimedCrossings(&s.view, s.now); len(got) != 1 || got[0].Proto != UDP {
+		t.Errorf("the guards allow %v", got)
+	}
+	s.now.Boot = 4 * time.Hour
+	s.want(ErrEnded, "laptop", s.tcp("laptop", 1, "gateway", 104, flagACK))
+}
+
 func TestNoClockReopensARule(t *testing.T) {
 	s := newSite(t, "archive")
 	s.rules("north", "any -> any tcp"+twoHours)

@@ -95,9 +95,23 @@ func (v *View) InForce(rule *roster.Rule, now clock.Time) bool {
 	if !rule.Timed() {
 		return true
 	}
+	return v.startedBy(rule, now, v.Doubt) && (rule.Ends == 0 || !v.ended(rule.Ends, now))
+}
+
+// MayHaveStarted is InForce without the allowance for a date that is a little ahead.
+func (v *View) MayHaveStarted(rule *roster.Rule, now clock.Time) bool {
+	return v.startedBy(rule, now, 0) && (rule.Ends == 0 || !v.ended(rule.Ends, now))
+}
+
+// HandsOver reports whether one of two rules is surely in force, though it may not be known which.
+func (v *View) HandsOver(earlier, later *roster.Rule, now clock.Time) bool {
+	return earlier.Ends >= later.Starts && v.startedBy(earlier, now, v.Doubt) && v.MayHaveStarted(later, now)
+}
+
+// startedBy reports whether a rule had started some milliseconds before the date.
+func (v *View) startedBy(rule *roster.Rule, now clock.Time, before int64) bool {
 	date, known := v.Date(now)
-	earliest := time.UnixMilli(date.UnixMilli() - v.Doubt)
-	return known && !earliest.Before(rule.Starts.Time()) && (rule.Ends == 0 || !v.ended(rule.Ends, now))
+	return known && date.UnixMilli()-before >= rule.Starts.Time().UnixMilli()
 }
 
 func (v *View) ended(end roster.Expiry, now clock.Time) bool {

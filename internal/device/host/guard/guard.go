@@ -19,7 +19,6 @@ import (
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/host/hostconf"
 	"qmesh/internal/device/host/netplan"
@@ -234,7 +233,7 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Callers = callers(s.Callers, layout, g.local)
 	s.Familiar = familiar(s.Learned, g.local)
 	var timed bool
-	s.Timed, timed = timedCrossings(layout, g.cfg.View(), g.cfg.Clock.Now())
+	s.Timed, timed = layout.TimedCrossings(g.cfg.View(), g.cfg.Clock.Now())
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {
@@ -254,12 +253,6 @@ func (g *Guards) update() (pause time.Duration) {
 		return min(g.pause(), time.Second)
 	}
 	return g.pause()
-}
-
-// timedCrossings returns those that are in force, and whether the clock alone could change that.
-func timedCrossings(l *policy.Layout, v *view.View, now clock.Time) (inForce []policy.Crossing, changing bool) {
-	unended := l.Crossings(func(rule *roster.Rule) bool { return rule.Timed() && !slices.Contains(v.Ended, rule.Ends) })
-	return l.Crossings(func(rule *roster.Rule) bool { return rule.Timed() && v.InForce(rule, now) }), unended != nil
 }
 
 // Obstacles says what on this machine is in the way of a host, with the line to change where there is one.
