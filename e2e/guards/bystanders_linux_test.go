@@ -233,6 +233,7 @@ func TestAServerThatJoinsKeepsItsLANAddressAndItsGuests(t *testing.T) {
 	greet(t, server.Host, ":104")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	m.Change("route", "add", "gateway", "192.168.2.0/24")
+	m.Change("rules", "add", "clinic", "any -> 192.168.0.0/16 any", "192.168.2.9 -> 192.168.1.0/24 tcp/104")
 	awaitFenced(server, "192.168.2.0")
 	rig.RoutedToMesh(t, server.Host, "192.168.2.9")
 	for _, from := range []*ns.Host{laptop.Host, scanner} {

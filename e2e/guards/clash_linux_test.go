@@ -224,6 +224,11 @@ func TestARemovedGatewaysSubnetStaysClosed(t *testing.T) {
 	m.Change("route", "remove", "stolen", "192.168.1.0/24")
 	awaitGreeter(t, both.Host, box, "far-box")
 	laptop.Await("the release", func(s api.Status) bool { return !rig.HasWarning(s, "is closed") })
+	if got := greeter(laptop.Host, box); got == "box" {
+		t.Error("the removed gateway carries a caller from its uplink")
+	}
+	stolen.Daemon.Stop(os.Kill)
+	stolen.Qmesh("guard", "--remove")
 	awaitGreeter(t, laptop.Host, box, "box") // by its default route, as any other address
 }
 
