@@ -30,6 +30,8 @@
 //     it carries nothing until a new proof.
 //   - pair-keys: JSON, only beside phones from before format 6: the clinic for which a gateway or standby holds each of the
 //     phones' keys. If the file is lost, it takes them all for its present clinic's.
+//   - pair-dials: JSON: the gateway key that each phone has dialled, where the log names another. If the file is lost, such a
+//     key is passed to the partner once its phone is heard again.
 //   - slip: a qmesh-slip1 line: the request of a device that has joined with a code, without the code. If the file is lost,
 //     join again with the code.
 //   - enrolments: on a hub, a qmesh-enrolment1 line for each batch of codes' hashes and for each slip. If the file is lost,

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"maps"
 	"net/netip"
@@ -36,6 +37,7 @@ type arming struct {
 	mu sync.Mutex
 	place
 	custody custody
+	habits  habits
 	// dialled are the keys that the log says the phones may dial, and dialsKnown is true if it can say so of every phone.
 	dialled    []wire.TunnelKey
 	dialsKnown bool
@@ -68,7 +70,7 @@ type prover interface {
 
 func newArming(dir string, phones Phones, arp Neighbourhood) *arming {
 	a := &arming{dir: dir, phones: phones, arp: arp, asker: onlink.NewAsker(func() {}), place: loadPlace(dir), untold: Landmarks{}, introduced: Landmarks{}}
-	a.custody, a.saver = loadCustody(dir), store.NewSaver(a.save)
+	a.custody, a.habits, a.saver = loadMap[custody](dir, custodyFile), loadMap[habits](dir, habitsFile), store.NewSaver(a.save)
 	a.recognised = len(a.landmarks) == 0
 	return a
 }
@@ -299,9 +301,9 @@ func (a *arming) save() error {
 		return nil
 	}
 	a.mu.Lock()
-	p, custody, dropped, former := a.place, a.custody, a.dropped, a.phones.GatewayKeys()[1:]
+	p, custody, habits, dropped, former := a.place, a.custody, a.habits, a.dropped, a.phones.GatewayKeys()[1:]
 	a.mu.Unlock()
-	if err := custody.save(a.dir); err != nil {
+	if err := cmp.Or(saveMap(a.dir, custodyFile, custody), saveMap(a.dir, habitsFile, habits)); err != nil {
 		return err
 	}
 	if err := saveKeys(a.dir, former, dropped); err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -14,10 +15,56 @@ import (
 
 // The members of a pair give each other the keys that their phones dial, and keep no others.
 
-func (a *arming) wantsKeys(partner wire.Key) bool {
+// A tag is how a public key begins.
+type tag = [4]byte
+
+func tagOf(key *ecdh.PrivateKey) tag { return tag(key.PublicKey().Bytes()) }
+
+func (a *arming) wantsKeys(partner wire.Key, offers []tag) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.keyed != partner
+	return a.keyed != partner || a.lacks(offers)
+}
+
+func (a *arming) lacksKeys(offers []tag) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.lacks(offers)
+}
+
+// lacks counts a key that the next start would not find.
+func (a *arming) lacks(offers []tag) bool {
+	return len(lists.Without(offers, lists.Map(without(a.phones.GatewayKeys(), a.dropped), tagOf))) > 0
+}
+
+// noteHabits follows the sessions of a gateway's phones, and returns the keys that they were last heard under.
+func (a *arming) noteHabits(phones []*roster.Member, keys []*ecdh.PrivateKey, logged []wire.TunnelKey) []*ecdh.PrivateKey {
+	next := habits{}
+	for _, phone := range phones {
+		if last, ok := a.habits[phone.Addr]; ok {
+			next[phone.Addr] = last
+		}
+	}
+	for _, heard := range a.phones.PhonesHeard() {
+		next[heard.Addr] = heard.Gateway
+		if slices.ContainsFunc(logged, func(key wire.TunnelKey) bool { return tag(key[:]) == heard.Gateway }) {
+			delete(next, heard.Addr)
+		}
+	}
+	used := next.among(keys)
+	if kept := without(a.dropped, used); !maps.Equal(next, a.habits) || len(kept) < len(a.dropped) {
+		a.habits, a.dropped = next, kept
+		a.saver.Save()
+	}
+	return used
+}
+
+// habits hold the key that each phone has dialled, where the log names another: a phone that was moved may have kept its settings. They are immutable.
+type habits map[netip.Addr]tag
+
+func (h habits) among(keys []*ecdh.PrivateKey) []*ecdh.PrivateKey {
+	tags := slices.Collect(maps.Values(h))
+	return lists.Filter(keys, func(key *ecdh.PrivateKey) bool { return slices.Contains(tags, tagOf(key)) })
 }
 
 // keysFor notes that this machine serves a gateway's phones, and returns the keys that it holds for them, its own first.
@@ -27,6 +74,9 @@ func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.Priva
 	keys := a.phones.GatewayKeys()
 	dialled, complete := r.DialledKeys(gateway.Key)
 	if a.dialled, a.dialsKnown = dialled, complete; complete {
+		used := a.noteHabits(r.Phones(gateway.Key), keys, dialled)
+		dialled = append(lists.Map(used, wire.TunnelKeyOf), dialled...)
+		a.dialled = dialled
 		return store.PickKeys(keys, append([]wire.TunnelKey{wire.TunnelKeyOf(keys[0])}, dialled...))
 	}
 	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
@@ -66,7 +116,7 @@ func (a *arming) takeKeys(sealed []byte, m members) {
 	keys, err := store.ParseKeys(string(text))
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err == nil && a.keyed != m.partner.Key {
+	if err == nil && (a.keyed != m.partner.Key || a.lacks(lists.Map(keys, tagOf))) {
 		a.keyed = m.partner.Key
 		a.phones.AddGatewayKeys(keys)
 		a.keepOnly(keys)
@@ -78,6 +128,7 @@ func (a *arming) takeKeys(sealed []byte, m members) {
 // has answered none is given up, since this machine's log may be too old to name its phones.
 func (a *arming) keepOnly(given []*ecdh.PrivateKey) {
 	if !a.dialsKnown {
+		a.dropped = without(a.dropped, given)
 		return
 	}
 	var needed []wire.TunnelKey

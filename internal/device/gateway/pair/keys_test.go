@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/envelope"
 )
 
 func (w *world) enrolPhone(id byte, gateway *node) {
@@ -91,4 +92,53 @@ func TestAReusedStandbyNeitherPassesOnNorKeepsAnotherClinicsKey(t *testing.T) {
 			t.Errorf("the standby keeps %d keys that its phones do not dial", len(others))
 		}
 	}
+}
+
+func TestARunningStandbyGetsAKeyThatIsRestoredLater(t *testing.T) {
+	w := newWorld(t)
+	w.enrolPhone(9, w.first)
+	restored, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	w.first.keys = append(w.first.keys, restored)
+	w.boot(w.first)
+	for end := w.now + time.Minute; w.now < end; w.run(tickEvery) {
+		if offered := len(w.spare.seat.told.Offers) > 1; offered && !w.spare.has(restored) && w.spare.seat.Report().Ready {
+			t.Fatal("the standby is ready without the key")
+		}
+	}
+	if !w.spare.has(restored) || !w.spare.seat.Report().Ready {
+		t.Errorf("the standby has the key: %t, and reports %+v", w.spare.has(restored), w.spare.seat.Report())
+	}
+}
+
+func TestAKeyThatAPhoneDialsIsPassedOnThoughTheLogNamesAnother(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.change(roster.Change{Format: roster.PhoneFormat})
+	w.enrolPhone(9, w.first)
+	phone, _ := w.first.view.Roster.ByName("phone-9")
+	restored, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	w.first.keys = append(w.first.keys, restored)
+	if w.run(time.Second); w.spare.has(restored) {
+		t.Fatal("a key that no phone dials was passed on")
+	}
+	heard := []envelope.Phone{{Addr: phone.Addr, Gateway: tagOf(restored)}}
+	w.first.phones = heard
+	w.run(time.Second)
+	saved := func(when string) {
+		t.Helper()
+		if len(without([]*ecdh.PrivateKey{restored}, w.savedKeys())) > 0 {
+			t.Errorf("%s, the standby has not saved the key", when)
+		}
+	}
+	saved("with the phone heard")
+
+	w.first.phones, w.spare.phones = nil, heard
+	w.run(time.Second)
+	saved("after a drill")
+	w.spare.phones = nil
+	w.powerCut()
+	w.boot(w.first)
+	w.run(time.Minute)
+	saved("after both have restarted with the phone away")
 }

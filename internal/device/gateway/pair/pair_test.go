@@ -426,7 +426,7 @@ func TestTheLargestHandoversFit(t *testing.T) {
 	} {
 		h.Site.ReachesHub, h.Site.LANs, h.Site.Takeovers = true, math.MaxUint16, math.MaxUint8
 		h.Site.Forwarded, h.Site.OnlyPhones = true, true
-		h.Batch, h.Port, h.Ready = math.MaxUint64, 65535, true
+		h.Batch, h.Port, h.Ready, h.Offers = math.MaxUint64, 65535, true, make([]tag, store.MaxFormerKeys+1)
 		body := envelope.LeadReply{Nonce: newNonce(), Sent: math.MaxInt64, Claim: envelope.Claim{Leads: true, Fit: true, For: math.MaxInt64}, Handover: h}.Encode()
 		if _, err := envelope.Decode(body); err != nil || len(body) > envelope.MaxBytes {
 			t.Errorf("%d bytes: %v", len(body), err)

@@ -136,6 +136,8 @@ func (s *Seat) trouble(now time.Duration) string {
 		return "this machine lacks a lease or a routed LAN that " + s.partner.Name + " has"
 	case !s.told.Ready, s.candidacy.own.Leads && s.candidacy.own.Fit && !s.candidacy.partner.Fit:
 		return s.partner.Name + " is not ready: run 'qmesh status' there"
+	case s.lacksKeys():
+		return s.partner.Name + " has yet to give this machine a key that the phones dial"
 	case s.told.Port != s.cfg.Port:
 		return fmt.Sprintf("%s listens on port %d and this device on %d, while a phone knows only one: give both the same --listen", s.partner.Name, s.told.Port, s.cfg.Port)
 	}

@@ -18,6 +18,7 @@ const (
 	away whereabouts = "away\n"
 
 	whereaboutsFile, landmarksFile, custodyFile = "pair", "pair-lan", "pair-keys"
+	habitsFile                                  = "pair-dials"
 )
 
 // A place is what outlasts a restart.
@@ -70,22 +71,22 @@ func (p place) save(dir string) error {
 	return store.WriteFile(filepath.Join(dir, landmarksFile), data)
 }
 
-// loadCustody takes a file that it cannot read for a lost one.
-func loadCustody(dir string) (c custody) {
+// loadMap takes a file that it cannot read for a lost one.
+func loadMap[M custody | habits](dir, name string) (c M) {
 	if dir == "" {
 		return nil
 	}
-	data, err := store.ReadFile(filepath.Join(dir, custodyFile))
+	data, err := store.ReadFile(filepath.Join(dir, name))
 	if err != nil || json.Unmarshal(data, &c) != nil {
 		return nil
 	}
 	return c
 }
 
-func (c custody) save(dir string) error {
-	if len(c) == 0 {
+func saveMap[M custody | habits](dir, name string, c M) error {
+	if c == nil {
 		return nil
 	}
 	data, _ := json.Marshal(c) // it never fails for these types
-	return store.WriteFile(filepath.Join(dir, custodyFile), data)
+	return store.WriteFile(filepath.Join(dir, name), data)
 }

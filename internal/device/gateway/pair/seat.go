@@ -324,8 +324,11 @@ func (s *Seat) outdone() bool { return s.ticked-s.level >= silentAfter }
 
 // ready reports whether this member would carry everything if it led, even after a restart.
 func (s *Seat) ready(now time.Duration) bool {
-	return s.canMove(now) && s.whole() && s.arming.saver.Err() == nil
+	return s.canMove(now) && s.whole() && s.arming.saver.Err() == nil && !s.lacksKeys()
 }
+
+// lacksKeys reports whether the partner has a key for the phones that this machine has not.
+func (s *Seat) lacksKeys() bool { return s.partner != nil && s.arming.lacksKeys(s.told.Offers) }
 
 // canMove reports whether this machine can take the addresses, and let go of them.
 func (s *Seat) canMove(now time.Duration) bool { return s.candidacy.able && s.steady(now) && !s.deaf }
@@ -409,7 +412,7 @@ func (s *Seat) ask(now time.Duration) (effects []func()) {
 func (s *Seat) query(now time.Duration) envelope.LeadQuery {
 	query := s.nonce.query(now)
 	query.WantsSite, query.Position = envelope.Set, s.cfg.View().Position
-	s.asked, query.Wants = now, envelope.Wants{Keys: s.arming.wantsKeys(s.partner.Key), After: s.told.Batch}
+	s.asked, query.Wants = now, envelope.Wants{Keys: s.arming.wantsKeys(s.partner.Key, s.told.Offers), After: s.told.Batch}
 	return query
 }
 
@@ -453,18 +456,17 @@ func (s *Seat) Query(from wire.Key, query envelope.LeadQuery) {
 }
 
 func (s *Seat) handOver(query envelope.LeadQuery, now time.Duration) (h envelope.Handover) {
-	settled, keys := s.candidacy.own.Leads || s.candidacy.partner.Leads, s.keys
-	switch {
 	// A standby that is armed takes the addresses, so the gateway must first be able to let go of them.
-	case query.Wants.Keys && !s.candidacy.standby && s.canMove(now) && settled:
+	keys, mayGive := s.keys, s.canMove(now) && (s.candidacy.own.Leads || s.candidacy.partner.Leads)
+	if s.candidacy.standby { // the phones may know a key that only it has, from a backup or an earlier partner
+		keys, mayGive = lists.Filter(keys[1:], s.isNoMembers), true
+	}
+	if query.Wants.Keys && mayGive && len(keys) > 0 {
 		h.Keys = sealKeys(keys, s.members)
-	// The phones may know a key that only the standby has, from a backup or an earlier partner.
-	case query.Wants.Keys && s.candidacy.standby && slices.ContainsFunc(keys[1:], s.isNoMembers):
-		h.Keys = sealKeys(lists.Filter(keys[1:], s.isNoMembers), s.members)
-	default:
+	} else {
 		h = s.mirror.next(s.cfg, query, now)
 	}
-	h.Ready, h.Port = s.ready(now), s.cfg.Port
+	h.Ready, h.Port, h.Offers = s.ready(now), s.cfg.Port, lists.Map(keys, tagOf)
 	h.Site = s.site(h.Keys == nil && h.Batch == 0)
 	return h
 }

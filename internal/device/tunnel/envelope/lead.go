@@ -26,7 +26,7 @@ type LeadQuery struct {
 
 // Wants is what one member of a pair asks the other to hand over.
 type Wants struct {
-	// Keys is set until it has had them.
+	// Keys is set until it has had them, and while it lacks one of Handover.Offers.
 	Keys bool `cbor:"1,keyasint,omitempty"`
 	// After is the last Handover.Batch that has arrived.
 	After uint64 `cbor:"5,keyasint,omitempty"`
@@ -85,6 +85,8 @@ type Handover struct {
 	Phones []Phone          `cbor:"6,keyasint,omitempty"`
 	Notes  []policy.Opening `cbor:"7,keyasint,omitempty"`
 	Site   Site             `cbor:"8,keyasint,omitzero"`
+	// Offers say how the public key begins of each that the sender would give.
+	Offers [][4]byte `cbor:"9,keyasint,omitempty"`
 }
 
 // A Site is what one member of a pair finds around it.
