@@ -100,14 +100,10 @@ a change that it proposes, such as 'qmesh rotate', is accepted.`,
 			if err := checkRecoverable(ctx, svc); err != nil {
 				return err
 			}
-			_, err = key.Record(s.ledger.Scope().Log)
-			lost := err != nil
 			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {
 				session := s.begin(record, s.ledger)
 				a.printf("Took back %s from the mesh.", count(session.Adopted, "vote"))
-				if lost || key.Copied() || session.Adopted > 0 {
-					s.forfeitUses(session)
-				}
+				s.forfeitUses(session) // even if it looks sound, as a snapshot does
 				session.MarkRecovered()
 				return nil
 			})
