@@ -26,6 +26,9 @@ func (r *Roster) newContest(changes []Change) contest {
 	c := contest{make([]map[subject]bool, len(changes)), map[subject][]int{}, map[subject][]int{}}
 	for i := range changes {
 		c.claims[i] = r.claims(new(r.withRevision(changes[i])))
+	}
+	c.claimUnlisted(r, changes)
+	for i := range changes {
 		for s, takes := range c.claims[i] {
 			if c.claimants[s] = append(c.claimants[s], i); takes {
 				c.takers[s] = append(c.takers[s], i)
@@ -33,6 +36,28 @@ func (r *Roster) newContest(changes []Change) contest {
 		}
 	}
 	return c
+}
+
+// claimUnlisted sets each change that brings the first phone against each that names addresses which that phone would not tunnel.
+func (c contest) claimUnlisted(r *Roster, changes []Change) {
+	if r.Format() < PhoneFormat || r.hasPhones() {
+		return
+	}
+	var phones []int
+	for i := range changes {
+		if slices.ContainsFunc(changes[i].Add, func(m Member) bool { return m.Phone() }) {
+			phones = append(phones, i)
+		}
+	}
+	for i := 0; i < len(changes) && len(phones) > 0; i++ {
+		if len(r.unlisted(changes[i].named())) > 0 {
+			addresses := subject{kind: "unlisted", of: [2]any{i}}
+			for _, phone := range phones {
+				c.claims[phone][addresses] = false
+			}
+			c.claims[i][addresses] = true
+		}
+	}
 }
 
 // rivalsOf returns, in order, the other changes with which one may conflict.

@@ -54,6 +54,9 @@ func TestTheLogTakesNoAddressesThatAPhoneWouldSendToInTheClear(t *testing.T) {
 		if !errors.Is(errors.Join(problems...), roster.ErrInvalid) || len(r.Routers()) > 0 || len(r.Pools()) > len(start.Pools()) {
 			t.Errorf("%s: the log has %v and %v, and says %v", name, r.Routers(), r.Pools(), problems)
 		}
+		if len(start.Conflicts([]roster.Change{c, phoneBehind("handset", "first")}, 1)) == 0 {
+			t.Errorf("%s: it shows no conflict with the first phone", name)
+		}
 	}
 
 	r := apply(t, start, route, phoneBehind("handset", "first"))
