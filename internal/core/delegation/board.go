@@ -49,7 +49,7 @@ type Host interface {
 	Send(to wire.Key, r Request)
 	// Changed is told of each new request, and again once a quorum has approved it.
 	Changed(r Request)
-	// Dismissed reports whether an admin has dismissed a report on the request. Call Review when that may have changed.
+	// Dismissed reports whether an admin has dismissed a report on the request, or its delegate has withdrawn it. Call Review when that may have changed.
 	Dismissed(r Request) bool
 }
 
@@ -133,14 +133,14 @@ func (b *Board) admit(in Request) error {
 		return err
 	case b.host.Dismissed(in):
 		b.taken = append(b.taken, c.Uses())
-		return fmt.Errorf("%w: an admin has dismissed that request", wire.ErrReplayed)
+		return fmt.Errorf("%w: an admin has dismissed that request, or it was withdrawn", wire.ErrReplayed)
 	case len(lists.Filter(b.open, own)) >= Quota:
 		return fmt.Errorf("%w: %d of this delegate's requests are open, which is the most", chain.ErrQuota, Quota)
 	}
 	return nil
 }
 
-// Review ends the requests that an admin has dismissed, so that no agent sees them and no neighbour is sent them.
+// Review ends the requests that are dismissed, so that no agent sees them and no neighbour is sent them.
 func (b *Board) Review() {
 	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return b.host.Dismissed(p.Request) })
 }

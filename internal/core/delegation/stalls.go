@@ -28,6 +28,19 @@ func (r Request) DismissedIn(b *reports.Book) bool {
 	})
 }
 
+const withdraws = "withdraws request "
+
+// Withdrawal starts the text of an alert by which a delegate takes back some requests, given by their short ids.
+// An alert has no other field in which to name them.
+func Withdrawal(ids []string) string { return withdraws + strings.Join(ids, ",") + " " }
+
+// WithdrawnBy reports whether an alert ends the request.
+func (r Request) WithdrawnBy(w Word) bool {
+	rest, withdrawal := strings.CutPrefix(w.Text, withdraws)
+	ids, _, _ := strings.Cut(rest, " ")
+	return withdrawal && w.Delegate == r.Change.Warrant.Key && slices.Contains(strings.Split(ids, ","), r.Tally.Change.Short())
+}
+
 // Uncut returns the devices that the request removes, and that are not cut off yet.
 func (r Request) Uncut(l *chain.Ledger) []wire.Key {
 	return lists.Filter(r.Change.Remove, func(key wire.Key) bool { return l.Roster().Has(key) && !l.Barred(key) })

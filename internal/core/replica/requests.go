@@ -43,7 +43,7 @@ func (h boardHost) Changed(request delegation.Request) {
 }
 
 func (h boardHost) Dismissed(request delegation.Request) bool {
-	return h.r.v.book != nil && request.DismissedIn(h.r.v.book)
+	return h.r.v.book != nil && request.DismissedIn(h.r.v.book) || slices.ContainsFunc(h.r.Alerts(), request.WithdrawnBy)
 }
 
 func (h boardHost) SendAlert(to wire.Key, a delegation.Alert) {
@@ -67,7 +67,10 @@ func (h boardHost) KeptAlert(delegate wire.Key) (delegation.Alert, bool) {
 	return a, err == nil
 }
 
-func (h boardHost) Alerted(w delegation.Word) { h.r.emit(h.r.AlertEvent(w)) }
+func (h boardHost) Alerted(w delegation.Word) {
+	h.r.v.board.Review()
+	h.r.emit(h.r.AlertEvent(w))
+}
 
 // Date returns the time by the vouchers' clocks, or by this device's own until they have told it.
 func (r *Replica) Date(now clock.Time) time.Time {

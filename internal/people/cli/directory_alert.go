@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -57,7 +59,8 @@ func (y *staffSync) alert(ctx context.Context, text string) error {
 	due := soonest.Add(y.alertAfter / 4)
 	if text != "" {
 		text = fmt.Sprintf("directory sync at %s: %s", status.Name, text)
-	} else if last.Text == "" && last.Due.After(soonest) && !last.Due.After(due) {
+	}
+	if text = strings.TrimSpace(y.withdrawal() + text); text == "" && last.Text == "" && last.Due.After(soonest) && !last.Due.After(due) {
 		return nil
 	}
 	if err := y.key.Unlock(); err != nil {
@@ -72,6 +75,15 @@ func (y *staffSync) alert(ctx context.Context, text string) error {
 		return err
 	}
 	return y.svc.Alert(ctx, a)
+}
+
+// withdrawal starts every alert for as long as a request that was taken back could still be approved somewhere.
+func (y *staffSync) withdrawal() string {
+	maps.DeleteFunc(y.memory.Withdrawn, func(_ string, made time.Time) bool { return time.Since(made) > roster.RequestLifetime })
+	if len(y.memory.Withdrawn) == 0 {
+		return ""
+	}
+	return delegation.Withdrawal(slices.Sorted(maps.Keys(y.memory.Withdrawn))) + "as outdated, so dismiss any report on it. "
 }
 
 var number = regexp.MustCompile(`\d+`)

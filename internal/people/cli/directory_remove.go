@@ -63,7 +63,10 @@ func (y *staffSync) removable(ctx context.Context) (func(wire.Key) error, error)
 
 // carryOut saves the plan's memory before it asks for anything, so that the next run finishes one that was cut short.
 func (y *staffSync) carryOut(ctx context.Context, p staff.Plan) error {
-	if len(p.Remove) > 0 {
+	if err := y.withdraw(ctx, p); err != nil {
+		return err
+	}
+	if p.Memory.Withdrawn = y.memory.Withdrawn; len(p.Remove) > 0 {
 		if err := y.confirm(ctx, "Ask the admins' agents to remove "+count(len(p.Remove), "device")+"?"); err != nil {
 			y.declined = true
 			return err
@@ -88,6 +91,26 @@ func (y *staffSync) carryOut(ctx context.Context, p staff.Plan) error {
 		refusal = errors.New("too few agents have approved it; start them, and run this by hand to ask again at once")
 	}
 	return fmt.Errorf("NOT cut off: %s: %w", someOf(left, 3), refusal)
+}
+
+// withdraw takes back each earlier request that names a device which is no longer to go, as when an account has been mended.
+func (y *staffSync) withdraw(ctx context.Context, p staff.Plan) error {
+	open, err := y.ownRequests(ctx)
+	going := lists.Map(p.Remove, func(f staff.Finding) wire.Key { return f.Key })
+	outdated := lists.Filter(open, func(r delegation.Request) bool {
+		return r.Change.Reason == leaversReason && len(lists.Without(r.Uncut(y.ledger), going)) > 0
+	})
+	if err != nil || len(outdated) == 0 {
+		return err
+	}
+	if y.memory.Withdrawn == nil {
+		y.memory.Withdrawn = map[string]time.Time{}
+	}
+	for _, r := range outdated {
+		y.memory.Withdrawn[r.Tally.Change.Short()] = time.UnixMilli(r.Change.Made)
+	}
+	y.notef("Withdrawing %s, since a device is no longer to go.", count(len(outdated), "earlier request"))
+	return y.alert(ctx, "")
 }
 
 // askForAll asks first for the devices that are new to the agents, so that none which they refuse holds those up.

@@ -25,6 +25,8 @@ type Memory struct {
 	Devices map[wire.Key]custody `json:"devices,omitempty"`
 	// Noted holds the owners who are not among the staff, and whom a person has checked.
 	Noted []string `json:"checked,omitempty"`
+	// Withdrawn holds the ids of the requests that were taken back and could still be approved, with when each was made.
+	Withdrawn map[string]time.Time `json:"withdrawn,omitempty"`
 	version1
 }
 
