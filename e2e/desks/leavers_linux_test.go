@@ -13,7 +13,6 @@ import (
 )
 
 // timerManager stands in for systemctl. Starting the timer or its service runs the unit's command once, with its credential and capabilities.
-// A timer starts even if that command fails.
 const timerManager = `#!/bin/sh -e
 echo "$@" >>/run/calls
 [ "$1" != enable ] || exit 0
@@ -22,7 +21,7 @@ export CREDENTIALS_DIRECTORY=/run
 sed '1,/^SetCredentialEncrypted=passphrase/d' /run/qmesh-directory.service | tr -d ' \\' | systemd-creds decrypt --name=passphrase - /run/passphrase
 keep=$(sed -n 's/^CapabilityBoundingSet=/ /p' /run/qmesh-directory.service | sed 's/ CAP_/,+/g' | tr A-Z a-z)
 cd /
-eval "setpriv --bounding-set=-all$keep $(sed -n 's#/usr/bin/qmesh#/run/bin/qmesh#; s/\$\$/$/g; s/^ExecStart=//p' /run/qmesh-directory.service | tail -n 1)" || [ "$1" = restart ]
+eval "setpriv --bounding-set=-all$keep $(sed -n 's#/usr/bin/qmesh#/run/bin/qmesh#; s/\$\$/$/g; s/^ExecStart=//p' /run/qmesh-directory.service | tail -n 1)"
 `
 
 // The guide's commands run at the gateway. The webhook is at another member, which must hear of a refusal and obey each removal.
@@ -40,7 +39,7 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	here.must(err)
 	h.Write("systemctl", timerManager)
 	h.Write("hook", "http://127.0.0.1:8099/admins\n")
-	h.Write("phones.csv", "name,via,tags,owner\nann-phone,gateway,staff,ann\nbea-phone,gateway,staff,bea\ncat-phone,gateway,staff,cat\neve-phone,gateway,staff,eve\ndesk-phone,gateway,staff,Front desk\n")
+	h.Write("phones.csv", "name,via,tags,owner\nann-phone,gateway,staff,ann\nbea-phone,gateway,staff,bea\ncat-phone,gateway,staff,cat\neve-phone,gateway,staff,eve\nfay-phone,gateway,staff,staff-0\ndesk-phone,gateway,staff,Front desk\n")
 	here.giveHostKey(h)
 	h.Shell(`install systemctl ` + program + ` /run/bin; cp ` + directory.CA + ` ca.pem; echo 127.0.0.1 ` + slapd.Host + ` >hosts; mount --bind hosts /etc/hosts`)
 	try := func(script string) (string, error) {
@@ -96,11 +95,17 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	}
 	plan, _ := try(look)
 	rig.WantText(t, plan, "keep    desk-phone  Front desk  the directory has never had this owner", "keep    bea-phone   bea         has left, or is yet to start")
-	run(strings.Replace(look, "--dry-run", "--install", 1))
+	if out, err := try(strings.Replace(look, "--dry-run", "--yes", 1)); err == nil {
+		t.Fatalf("the first run needed no person: %s", out)
+	}
 	await("qmesh --state server status", "NOT removed: bea-phone", true)
 	accept(plan)
 	await("qmesh --state server devices", "bea-phone", false)
 	await("qmesh --state server status", "leavers says", false)
+	directory.Delete("staff-0")
+	rig.WantText(t, run(look), "remove  fay-phone   staff-0     has left")
+	run(strings.Replace(look, "--dry-run", "--install", 1))
+	await("qmesh --state server devices", "fay-phone", false)
 	rig.WantText(t, run("cat /run/calls; cp $UNITS/qmesh-directory.timer /run; systemd-analyze verify --man=no /run/qmesh-directory.timer /run/qmesh-directory.service"), "enable qmesh-directory.timer")
 
 	const reaches, tick = "qmesh --state laptop ping server -c 1", "systemctl start qmesh-directory"

@@ -218,7 +218,11 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	if err != nil {
 		return p, nil, err
 	}
-	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Given: givenIn(y.ledger)}
+	spared, err := y.spared(ctx)
+	if err != nil {
+		return p, nil, err
+	}
+	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Spared: spared, Given: givenIn(y.ledger)}
 	p, err = staff.Compare(y.memory, list, mesh, y.limits)
 	if p.RestsOnAbsence && y.source.changesAsItIsRead() {
 		var again staff.List
@@ -228,6 +232,19 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 		}
 	}
 	return p, cmp.Or(list.Unread, staleness(list)), err
+}
+
+// spared returns the devices on which any admin has dismissed a report.
+func (y *staffSync) spared(ctx context.Context) (map[wire.Key]bool, error) {
+	var all []wire.Key
+	for _, admin := range y.ledger.Roster().Authority().Admins {
+		keys, err := y.svc.Spared(ctx, admin.Key)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, keys...)
+	}
+	return lists.Set(all), nil
 }
 
 // givenIn dates each device's owner by the newest entries. One that none of them names was given before them all.

@@ -16,11 +16,11 @@ type judge struct {
 	// file is nil for a server, and server is of no use for a file.
 	file   *Shape
 	server reading
-	given  func(wire.Key) time.Time
+	mesh   Mesh
 }
 
-func newJudge(r *register, m *Memory, l List, given func(wire.Key) time.Time) judge {
-	return judge{register: r, memory: m, file: l.File, server: r.reading(l), given: given}
+func newJudge(r *register, m *Memory, l List, mesh Mesh) judge {
+	return judge{register: r, memory: m, file: l.File, server: r.reading(l), mesh: mesh}
 }
 
 func ids(people []*person) []string { return lists.Map(people, func(p *person) string { return p.ID }) }
@@ -48,6 +48,8 @@ func (j judge) judge(key wire.Key, owner string) (custody, Employment) {
 		c.Standing = HandedOn
 	case len(gone) < len(meant) || slices.ContainsFunc(gone, j.mayBeListed):
 		c.Standing = Doubtful
+	case c.Going != nil && j.mesh.Spared[key]: // To ask again would overrule that admin.
+		c.Standing = Dismissed
 	case c.Standing == "":
 		c.Standing = j.weigh(key, c, gone)
 	case c.Standing == HandedOn || c.Standing == Doubtful, c.Standing == Unclear && slices.ContainsFunc(gone, isAbsent):
@@ -142,7 +144,7 @@ func (j judge) weigh(key wire.Key, c custody, gone []*person) Employment {
 
 // predatesDevice reports whether the source may be speaking of an earlier owner of the name, or of an earlier time in the owner's life.
 func (j judge) predatesDevice(p *person, key wire.Key, c custody) bool {
-	older := func(said stamp) bool { return said != 0 && said < c.Since && said < stampOf(j.given(key)) }
+	older := func(said stamp) bool { return said != 0 && said < c.Since && said < stampOf(j.mesh.Given(key)) }
 	switch {
 	case j.file != nil:
 		// If no list since the device has had its owner, the name may have passed to a newcomer, who has since taken another.

@@ -36,6 +36,8 @@ const (
 	LeftOrComing Employment = "left-or-starting"
 	// Unclear has marks that disagree, or that say neither.
 	Unclear Employment = "marks-unclear"
+	// Dismissed was to go, but an admin has called that a false alarm.
+	Dismissed Employment = "removal-dismissed"
 	// Beyond marks a leaver's device that the delegate may not remove, and OutOfReach such a device of someone who stays.
 	Beyond     Employment = "beyond-delegate"
 	OutOfReach Employment = "out-of-reach"
@@ -53,12 +55,13 @@ var meanings = map[Employment]string{
 	LeftOrBehind:  "has left, or the source is an old copy or a replica that lags",
 	LeftOrComing:  "has left, or is yet to start: no run has seen the owner at work with this device",
 	Unclear:       "may have left, but the list's marks disagree or do not say",
+	Dismissed:     "has left by the list, but an admin has dismissed a report on this device",
 	Employed:      "works here, and would keep it after leaving",
 }
 
 // mayHaveLeft reports whether a person's word that the owner has left is all that a removal lacks.
 func (e Employment) mayHaveLeft() bool {
-	return slices.Contains([]Employment{LeftOrRenamed, LeftOrBehind, LeftOrComing, Unclear}, e)
+	return slices.Contains([]Employment{LeftOrRenamed, LeftOrBehind, LeftOrComing, Unclear, Dismissed}, e)
 }
 
 // A Device is a member of the mesh.
@@ -75,6 +78,8 @@ type Mesh struct {
 	Devices []Device
 	// Removable says why a device is beyond the delegate, if it is.
 	Removable func(wire.Key) error
+	// Spared holds the devices on which an admin has dismissed a report.
+	Spared map[wire.Key]bool
 	// Given returns a time by which a device had been given to its owner.
 	Given func(wire.Key) time.Time
 }
@@ -128,7 +133,7 @@ func Compare(m Memory, l List, mesh Mesh, limits Limits) (Plan, error) {
 	if p.Staff == 0 {
 		return p, ErrEmpty
 	}
-	j, loss := newJudge(r, &m, l, mesh.Given), loss{limits: limits, register: r, followed: map[string]int{}}
+	j, loss := newJudge(r, &m, l, mesh), loss{limits: limits, register: r, followed: map[string]int{}}
 	for i, d := range mesh.Devices {
 		if owners[i] == "" {
 			p.Keep = append(p.Keep, Finding{d, Unowned, meanings[Unowned]})
@@ -158,9 +163,10 @@ func Compare(m Memory, l List, mesh Mesh, limits Limits) (Plan, error) {
 	return p, nil
 }
 
-// digest identifies a question to a person, with the people and the devices that it is about.
+// digest identifies a question to a person, with the people and the devices that it is about. Of a device, it
+// asks either whether the name's new holder has it, or whether its owner has left.
 func digest(question string, people []string, devices []Finding) string {
-	lines := lists.Map(devices, func(f Finding) string { return fmt.Sprintf("%x %s %s", f.Key[:], f.Employment, f.Owner) })
+	lines := lists.Map(devices, func(f Finding) string { return fmt.Sprintf("%x %t %s", f.Key[:], f.isHandedOn(), f.Owner) })
 	return wire.Digest("leavers/2", [][]string{{question}, slices.Sorted(slices.Values(people)), slices.Sorted(slices.Values(lines))}).Short()
 }
 

@@ -214,11 +214,7 @@ func TestTooGreatALossIsRefused(t *testing.T) {
 func TestAnAcceptedPlanIsFinishedByTheNextRun(t *testing.T) {
 	w, staff := clinics(t)
 	p, other := w.wantRefusal(listOf(staff[20:]...), "clinic-0"), w.wantRefusal(listOf(staff[21:]...), "clinic-0")
-	if renamed := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID == renamed.ID {
-		t.Error("the id covers a doubt that was not shown")
-	}
-	w.give(staff[99], "elsewhere")
-	if again := w.wantRefusal(listOf(staff[20:]...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
+	if again := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
 		t.Errorf("the ids are %s, %s for the same leavers, and %s for others", p.ID, again.ID, other.ID)
 	}
 	w.memory = p.Memory // and then the run is killed
