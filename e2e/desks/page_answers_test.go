@@ -134,7 +134,7 @@ func TestApprovingAllSignsOnlyWhatWasOnTheScreen(t *testing.T) {
 		new MutationObserver(rest).observe(document.querySelector(".cards"), {childList: true, attributes: true, subtree: true});
 		rest(); document.querySelector(".cards > .card").scrollIntoView({block: "center"})`)
 	p.Do(chromedp.MouseClickXY(195, 422))
-	p.See("The page had just changed, so nothing was signed")
+	p.See("The page had just changed, so it ignored that tap")
 }
 
 func TestACardCountsWhatTheMeshHolds(t *testing.T) {

@@ -151,6 +151,52 @@ func TestAPasskeyAuthorisesWhatItsAgentSigns(t *testing.T) {
 	}
 }
 
+func TestThePageSaysWhatCameOfATapThatWasLost(t *testing.T) {
+	d, p := openAgentsPage(t)
+	d.Sign("admin1", atOffice, "remove", "clinic3-1")
+	p.See("clinic3-1")
+	p.Click("Approve the removal")
+	p.See("You approved it.")
+
+	// The request is lost.
+	p.divert(isTap, `Promise.reject(new TypeError())`)
+	p.Click("Take my approval back")
+	p.See("You tapped to take your approval back. That does NOT count yet")
+	p.Miss("lost touch with your desk")
+	d.Sign("admin2", atOffice, "remove", "clinic3-1")
+	p.See("You tapped to take your approval back. But that came too late")
+	p.Click("I have read this")
+
+	// The reply is lost.
+	p.divert(isTap, `real(path, init).then(() => Promise.reject(new TypeError()))`)
+	id := d.Sign("admin1", atOffice, "edit", "clinic3-2", "--tag", "imaging")
+	d.Sign("admin2", atOffice, "approve", id)
+	p.See("Change clinic3-2", "admin2")
+	p.Click("Approve")
+	p.See("You tapped to approve it. It is in force.")
+	p.Miss("lost touch with your desk", "does NOT count")
+}
+
+func TestASecondTapAndABadLinkMisleadNobody(t *testing.T) {
+	d, p := openAgentsPage(t)
+	d.Sign("admin1", atOffice, "remove", "clinic3-1")
+	d.Sign("admin2", atOffice, "remove", "clinic3-1")
+	for _, link := range []string{"abc", strings.Repeat("12", 32)} {
+		p.open(p.url + "/#remove=" + link)
+		p.See("names no device that your desk knows")
+		p.Miss("Approve", "clinic3-1")
+	}
+	p.open(p.url + "/#")
+	p.Click("Approve the removal")
+	p.See("is cut off at")
+	// A card that has just changed is inert, so a tap on it reaches what holds it.
+	p.evaluate(`const cards = document.querySelector(".cards");
+		cards.dispatchEvent(new MouseEvent("click", {clientY: cards.firstChild.getBoundingClientRect().top + 5}))`)
+	if p.See("ignored that tap"); strings.Contains(strings.ToLower(p.Text()), "nothing was signed") {
+		t.Error("the page says that nothing was signed, just after a removal")
+	}
+}
+
 func TestARestoredAgentObeysOnlyANewLink(t *testing.T) {
 	d, p := openAgentsPage(t)
 	dir, backup := filepath.Dir(d.key), t.TempDir()

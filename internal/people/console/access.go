@@ -2,10 +2,12 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
+	_ "time/tzdata" // a gateway may have no zones of its own
 
 	"qmesh/internal/core/access"
 	"qmesh/internal/people/audit"
@@ -24,8 +26,8 @@ type inquirer struct {
 	last   *inquiry
 }
 
-// An accessQuestion has a version that the page changes when it wants a fresh answer.
-type accessQuestion struct{ target, at, version string }
+// An accessQuestion has the zone in which the page shows times, and a version that the page changes when it wants a fresh answer.
+type accessQuestion struct{ target, at, zone, version string }
 
 type inquiry struct {
 	accessQuestion
@@ -49,7 +51,7 @@ type accessView struct {
 }
 
 func (in *inquirer) ask(r *http.Request) (accessView, error) {
-	asked := accessQuestion{r.FormValue("target"), r.FormValue("at"), r.FormValue("version")}
+	asked := accessQuestion{r.FormValue("target"), r.FormValue("at"), r.FormValue("zone"), r.FormValue("version")}
 	q := in.begin(context.WithoutCancel(r.Context()), asked)
 	select {
 	case <-q.done:
@@ -102,7 +104,11 @@ func (in *inquirer) answer(ctx context.Context, asked accessQuestion) (access.An
 	} else if asked.at == "" {
 		return audit.AccessNow(ctx, in.device, q)
 	}
-	period, err := audit.ParsePeriod(asked.at, time.Now())
+	zone, err := time.LoadLocation(asked.zone)
+	if err != nil {
+		return access.Answer{}, fmt.Errorf("this browser's time zone, %.40q, is not known here; ask with 'qmesh access --at'", asked.zone)
+	}
+	period, err := audit.ParsePeriod(asked.at, time.Now().In(zone))
 	if err != nil {
 		return access.Answer{}, err
 	}

@@ -47,6 +47,17 @@ func (c *coop) Export(_ context.Context, what api.What) ([]byte, error) {
 	}
 }
 
+func TestATypedTimeIsInTheZoneThatThePageShows(t *testing.T) {
+	t.Parallel()
+	tab, url := open(t, new(coop))
+	tab.InZone("America/Bogota")
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Access")
+	tab.Type("Now, or a day such as 2027-03-03", "2026-03-03 09:30")
+	tab.Type("Who can reach, such as records:443", "archive:443\r")
+	tab.See("at 2026-03-03T14:30:00Z", "America/Bogota")
+}
+
 func TestThePageShowsTheRulesAndWhoTheyLetIn(t *testing.T) {
 	t.Parallel()
 	tab, url := open(t, new(coop))

@@ -26,6 +26,7 @@ func (d *Desk) fates(ctx context.Context, asked []string, t *wallet.Table, head 
 		if json.Unmarshal([]byte(asked[i]), &answers[i]) != nil {
 			return nil
 		}
+		answers[i] = answers[i].Whole()
 		since = min(since, answers[i].Since)
 	}
 	read := min(head, since+tracedEntries)

@@ -209,6 +209,9 @@ func (d *Desk) lay(r *http.Request, seat seat) (s state, l *chain.Ledger, err er
 	}
 	s.table = m.table
 	s.Warnings, s.Asides = slices.Clone(m.table.Notes), m.table.Asides
+	if r.FormValue("remove") != "" && s.Cards == nil {
+		s.Warnings = append(s.Warnings, "This link names no device that your desk knows. Go back, and search for the device by name.")
+	}
 	return s, m.ledger.Clone(), nil
 }
 
@@ -224,7 +227,10 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 		}
 	}
 	var key wire.Key
-	if key.UnmarshalText([]byte(r.FormValue("remove"))) == nil {
+	if named := r.FormValue("remove"); named != "" {
+		if key.UnmarshalText([]byte(named)) != nil || find(key) < 0 && !m.ledger.Roster().Has(key) && !m.ledger.Barred(key) {
+			return nil
+		}
 		reason := r.FormValue("reason")
 		if i := find(key); i >= 0 && (reason == "" || cards[i].ID != "" || cards[i].Removed) { // a proposal has its reason
 			if reason != "" && !cards[i].Removed && !slices.Contains(cards[i].Reasons, reason) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/webauthn"
 	"github.com/chromedp/chromedp"
 )
@@ -66,6 +67,14 @@ func OpenPhone(t testing.TB, trusted ...string) *Tab {
 func (b *Tab) Recognise(owner bool) {
 	b.t.Helper()
 	if _, err := chromedp.Call(b.ctx, webauthn.SetUserVerified, webauthn.SetUserVerifiedParams{AuthenticatorID: b.authenticator, IsUserVerified: owner}); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// InZone has the tab keep the time of a zone such as America/Bogota.
+func (b *Tab) InZone(zone string) {
+	b.t.Helper()
+	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: zone}); err != nil {
 		b.t.Fatal(err)
 	}
 }

@@ -1,6 +1,6 @@
 // The rules and delegations in force, and who they let reach a target.
 import { get, getList } from "./data.js";
-import { el, moment, nothing, notice, number, pill, pills, table } from "./dom.js";
+import { el, moment, nothing, notice, number, pill, pills, table, zone } from "./dom.js";
 import { expiryCheck, pager, whole } from "./lists.js";
 
 const networksPage = 50, accessPage = 100; // the second as the server sends them
@@ -49,7 +49,7 @@ export async function access(status, argument) {
   if (!question?.target) return nothing("Name a device or a routed machine, with a port if you like, and press Enter. For a past time, open the console on a voucher.");
   const { target, at, asked } = question;
   const version = JSON.stringify(at ? asked : [asked, status.head, status.barred, status.quarantined, period()]);
-  const answer = await get("access", { target, at, version, start: whole(argument, 0) });
+  const answer = await get("access", { target, at, zone, version, start: whole(argument, 0) });
   if (answer.working) return nothing("Working it out…");
   if (answer.refused) return notice("warn", answer.refused);
   return [

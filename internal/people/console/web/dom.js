@@ -22,6 +22,8 @@ export const button = (text, disabled, onclick) => Object.assign(el("button", te
 
 export const number = (n) => n.toLocaleString("en");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+// zone is the one in which a page shows times, and reads those that are typed.
+export const zone = new Intl.DateTimeFormat().resolvedOptions().timeZone;
 export const moment = (time, timeStyle = "short") => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle });
 // say puts the reader's own time into one of the server's phrases.
 export const say = ({ before = "", time, after = "" }, timeStyle) => before + (time ? moment(time, timeStyle) : "") + after;

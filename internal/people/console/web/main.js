@@ -1,13 +1,15 @@
 // Keeps the page that the address names up to date.
 import { access, askAboutAccess, rules } from "./access.js";
 import { get, takeToken } from "./data.js";
-import { el, notice, number, show } from "./dom.js";
+import { el, notice, number, show, zone } from "./dom.js";
 import { devices, history } from "./lists.js";
 import { overview } from "./overview.js";
 import { removals } from "./removals.js";
 
 const pages = new Map(Object.entries({ overview, devices, rules, access, removals, history }));
 const every = 2000, typingPause = 150, slow = 1500;
+
+document.getElementById("zone").textContent = `Times are shown and read in the zone ${zone}, unless they end in Z, which means UTC.`;
 
 function alerts(s) {
   if (s.removed) return notice("bad", "This device has been removed.");

@@ -34,6 +34,26 @@ type Answer struct {
 	Dismissed bool `json:"dismissed,omitempty"`
 	// Since is the last position of the log that is known not to hold the item.
 	Since uint64 `json:"since"`
+	// Lost is set, in place of Deed and Item, for a tap whose request or reply went missing.
+	Lost *Tap `json:"lost,omitempty"`
+}
+
+// tried puts each deed in words that hold whether or not its tap arrived.
+var tried = map[Deed]string{
+	didApprove: "You tapped to approve it.", didReject: "You tapped to reject it.",
+	didTakeBack: "You tapped to take your approval back.", didVote: "You tapped to sign it into the log.",
+}
+
+// Whole fills in what a page cannot know of a Lost tap.
+func (a Answer) Whole() Answer {
+	if a.Lost == nil {
+		return a
+	}
+	if a.Deed, a.Item, a.Dismissed = a.Lost.deed(), a.Lost.Item, len(a.Lost.Dismiss) > 0; a.Item == (wire.Hash{}) {
+		a.Removes = []wire.Key{a.Lost.Device}
+		a.Item = signer.ID(&roster.Change{Remove: a.Removes})
+	}
+	return a
 }
 
 // maxRemoves bounds Answer.Removes.
@@ -103,8 +123,12 @@ const askedAgain = "That answer does not settle the request that waits for you n
 // Fate tells what has come of an answer. Alone means that the desk is cut off, so that the answer may not have left it.
 func (t *Table) Fate(a Answer, trace Trace, alone bool) Fate {
 	fate := t.fate(a, trace, alone)
+	deed := string(a.Deed)
+	if a.Lost != nil {
+		deed = tried[a.Deed]
+	}
 	if fate.Text != "" && fate.Text != askedAgain {
-		fate.Text = string(a.Deed) + " " + fate.Text
+		fate.Text = deed + " " + fate.Text
 	}
 	return fate
 }
@@ -119,6 +143,8 @@ func (t *Table) fate(a Answer, trace Trace, alone bool) Fate {
 		return t.logged(a, trace)
 	case waits && decided(item) && a.opposes() && slices.Contains(item.Signed, t.admin):
 		return Fate{Text: "But that came too late: enough admins had approved it, so it will take effect.", Tone: "bad"}
+	case shown && a.Lost != nil && card.offers(*a.Lost):
+		return Fate{Text: "That does NOT count yet, and may not have arrived. Tap again.", Tone: "bad"}
 	case shown && (!card.asks() || a.Deed == didVote):
 		return Fate{}
 	case shown:
@@ -135,6 +161,15 @@ func (t *Table) fate(a Answer, trace Trace, alone bool) Fate {
 
 // asks reports whether a card wants a decision that the admin has not given.
 func (c Card) asks() bool { return c.Approve != nil && !c.Approve.Votes && !c.Answered && !c.Removed }
+
+// offers reports whether a card still has the button for a tap.
+func (c Card) offers(tap Tap) bool {
+	button := c.Approve
+	if tap.Rejects {
+		button = c.Reject
+	}
+	return button != nil && button.deed() == tap.deed()
+}
 
 func (a Answer) removesOnlyThose() bool {
 	return a.Item == signer.ID(&roster.Change{Remove: a.Removes})

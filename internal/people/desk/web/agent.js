@@ -50,14 +50,18 @@ export async function signIn() {
 // A browser may send a tap twice by itself, so one whose unlock is spent may have counted, like one that the agent left unfinished.
 const mayHaveCounted = [410, 502];
 
-// authorise has the agent carry out one tap, and returns why part of it was held back. An error that is unsure may have counted.
-export async function authorise(tap, card, unlocked) {
+// authorise has the agent carry out one tap, and returns why part of it was held back. An error that is unsure may have
+// counted, so the desk is asked what came of it. Since is a position of the log at which the card still waited.
+export async function authorise(tap, card, since, unlocked) {
   const proof = await prove({ tap });
   unlocked();
-  const { held, answers } = await desk("agent/tap", { body: proof, patience: 60000 }).catch((error) => {
+  const keep = (answers) => remember({ taps: [tap], cards: [card.name], titles: [card.title], answers });
+  const { held, answers } = await desk("agent/tap", { body: proof, patience: 60000 }).catch(async (error) => {
+    const unsure = !error.status || mayHaveCounted.includes(error.status);
+    if (unsure && !tap.rotates) await keep([{ lost: tap, removes: card.device && [card.device.key], since }]);
     const lost = new Error("your answer may not have arrived, since this phone lost touch with your desk. Once that answers, the card shows whether it counts");
-    throw Object.assign(error.status ? error : lost, { unsure: !error.status || mayHaveCounted.includes(error.status) });
+    throw Object.assign(error.status ? error : lost, { unsure, lost: !error.status });
   });
-  await remember({ taps: [tap], cards: [card.name], titles: [card.title], answers });
+  await keep(answers);
   return held;
 }

@@ -74,7 +74,7 @@ export function showCards(container, cards, notes, taps) {
   redraw = () => showCards(container, cards, notes, taps);
   container.onclick = ({ target, clientY }) => {
     const under = (node) => node.getBoundingClientRect().top <= clientY && clientY <= node.getBoundingClientRect().bottom;
-    if (target === container && [...container.children].some(under)) alert("action", "warn", "the page had just changed, so nothing was signed. Read it, and tap again");
+    if (target === container && [...container.children].some(under)) alert("action", "warn", "the page had just changed, so it ignored that tap. Any earlier answer of yours stands. Read the card before you tap again");
   };
   const ordinary = cards.filter((card) => card.routine && !card.unsent);
   const routine = ordinary.filter(wasSeen);

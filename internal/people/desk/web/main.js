@@ -25,7 +25,9 @@ let wake = () => {};
 
 // shown holds the cards of the last state, and trouble says why that may be out of date.
 let shown = [], trouble = "";
-// outage is what the page said of a tap that failed because the desk or its daemon was away.
+// position is that of the log in the last state, and lastSigned names the last taps that were signed, and when.
+let position = 0, lastSigned;
+// outage is what the page said of a tap that failed because the desk or its daemon was away, and what to say once that is back.
 let outage;
 
 function fate({ taps, recalled }) {
@@ -59,18 +61,23 @@ async function signHere(taps, answered) {
   return withheld;
 }
 
+// doubleTap is for how many milliseconds a card that has yet to show its answer takes no second one.
+const doubleTap = 2000;
+
 // decide signs one tap on each of some cards. An agent's cards come one at a time.
 async function decide(taps, answered) {
   if (signing) throw new Error("wait until your last answer has been signed");
+  if (lastSigned?.taps === JSON.stringify(taps) && lastSigned.shown === shown && Date.now() - lastSigned.at < doubleTap) return;
   signing = true;
   const about = answered.length > 1 ? count(answered.length, "change") : `“${answered[0].title}”`;
   try {
-    const withheld = await (atAgent ? agent.authorise(taps[0], answered[0], saySigning) : signHere(taps, answered));
+    const withheld = await (atAgent ? agent.authorise(taps[0], answered[0], position, saySigning) : signHere(taps, answered));
+    lastSigned = { taps: JSON.stringify(taps), shown, at: Date.now() };
     alert("action", "warn", withheld && `${about}: not everything could be signed yet: ${withheld}`);
   } catch (error) {
-    if (error.unsure) throw new Error(`${about}: ${error.message}`);
-    const text = `${about}. Nothing was signed: ${explain(error)}`;
-    if (error.outage) outage = { text, about };
+    const text = error.unsure ? `${about}: ${error.message}` : `${about}. Nothing was signed: ${explain(error)}`;
+    if (error.lost) outage = { text }; // its card or a note then says what came of it
+    else if (error.outage && !error.unsure) outage = { text, later: `${about}. Nothing was signed by your last tap. Your desk answers again, so tap once more` };
     throw new Error(text);
   } finally {
     signing = false;
@@ -81,7 +88,7 @@ async function decide(taps, answered) {
 
 async function showState(asked, state) {
   const { warnings, asides, alone, cards: waiting, found } = state;
-  shown = waiting ?? [];
+  [shown, position] = [waiting ?? [], state.position];
   followVotes(state, () => wake());
   if (!atAgent) followLog(state);
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
@@ -195,7 +202,7 @@ async function showTrouble(text) {
 function endOutage(failedTap) {
   if (!failedTap) return;
   outage = undefined;
-  if (alerted("action") === failedTap.text) alert("action", "warn", `${failedTap.about}. Nothing was signed by your last tap. Your desk answers again, so tap once more`);
+  if (alerted("action") === failedTap.text) alert("action", "warn", failedTap.later);
 }
 
 // slow is how many milliseconds the desk may take before the page says that it is waiting.

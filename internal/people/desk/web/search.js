@@ -35,7 +35,7 @@ let chosen;
 
 // show lists what a search has found, or leaves only the reason's box above the card of the device that was chosen.
 export function show(asked, found, card) {
-  const device = asked.get("remove"), settled = Boolean(device && (card.answered || card.removed));
+  const device = asked.get("remove"), settled = Boolean(device && (!card || card.answered || card.removed));
   const isAnothers = device && chosen && device !== chosen.device && reason.value === chosen.reason;
   if ((settled || isAnothers) && reason.value) {
     reason.value = "";
