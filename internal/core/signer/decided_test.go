@@ -185,6 +185,10 @@ func TestApprovingAllLeavesOutWhatOnlyAKeyThatIsBeingRetiredBacks(t *testing.T) 
 		_, exceptions := w.begin(2, w.mesh).Routine()
 		return lists.Map(exceptions, func(e signer.Exception) string { return e.ID })
 	}
+	if got := leftOut(); !slices.Equal(got, []string{thiefs}) { // the retirement could be a thief's, to hold the removal up
+		t.Errorf("on one admin's word it leaves out %v, want %s", got, thiefs)
+	}
+	w.approve(w.mesh, retirement, 5)
 	if got := leftOut(); !slices.Equal(got, []string{thiefs, removal}) {
 		t.Errorf("it leaves out %v, want %s and %s", got, thiefs, removal)
 	}

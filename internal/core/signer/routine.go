@@ -51,7 +51,10 @@ func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []E
 		if item.Stage == Saved || item.Rejected && item.Order == nil {
 			continue
 		}
-		e := Exception{Item: item, Why: s.suspect(item, sit.Convicted, retirements)}
+		e := Exception{Item: item, Why: s.suspect(item, sit.Convicted)}
+		if backers := s.onlyRetiring(item, sit.Convicted, retirements); e.Why == "" && len(backers) > 0 {
+			e.Why, e.Open = "it is signed only by "+list(backers)+", whose retirement is proposed", true
+		}
 		if e.Why == "" && item.Rejected {
 			e.Why, e.Open = "you have rejected that removal, and it still waits", s.proposedSinceRejection(item)
 		}
@@ -80,15 +83,11 @@ func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []E
 }
 
 // suspect says what is wrong with the backing of an item, if anything is.
-func (s *Session) suspect(item Item, convicted []string, retirements []Item) string {
-	c, signers := item.Change(), slices.Concat(item.Signed, item.Earlier)
+func (s *Session) suspect(item Item, convicted []string) string {
+	c, signers := item.Change(), item.signers()
 	open := item.Order != nil && !item.Order.Complete
-	if open && c.OnlyRemoves() {
-		signers = append(signers, item.Order.Signed...)
-	}
-	trusted := lists.Without(signers, convicted)
 	switch {
-	case len(signers) > 0 && len(trusted) == 0 && !item.Ordered():
+	case len(signers) > 0 && len(lists.Without(signers, convicted)) == 0 && !item.Ordered():
 		return "only a convicted admin has signed it"
 	case s.orphaned(s.held[item.id]):
 		return "only admins who have retired have signed it"
@@ -100,20 +99,34 @@ func (s *Session) suspect(item Item, convicted []string, retirements []Item) str
 		return "it removes a key that no device has"
 	case open && c.OnlyRemoves() && !item.Approved && s.onceRefused(item):
 		return "a quorum may have rejected it before the admins changed"
-	case len(trusted) > 0 && !item.Settled() && !item.Approved && len(lists.Without(trusted, s.retiring(retirements, item))) == 0:
-		return "only " + list(slices.Compact(slices.Sorted(slices.Values(trusted)))) + " signed it, whose key is being retired"
 	}
 	return ""
 }
 
-// retiring names the admins whom some items would retire, apart from one of those. A key that may be stolen backs nothing in bulk.
-func (s *Session) retiring(retirements []Item, except Item) (names []string) {
-	for _, item := range retirements {
-		if item.id != except.id {
-			names = append(names, adminNames(s.Head.Roster.Authority(), item.Change().DropAdmins)...)
+// signers names the admins who have signed an item.
+func (i Item) signers() []string {
+	signers := slices.Concat(i.Signed, i.Earlier)
+	if i.Order != nil && !i.Order.Complete && new(i.Change()).OnlyRemoves() {
+		signers = append(signers, i.Order.Signed...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(signers)))
+}
+
+// onlyRetiring returns the backers of an undecided item, if some other items would retire them all. A key that may be stolen backs nothing in bulk.
+// But a thief can propose retirements too, and must not hold a removal up. So against that, one other admin's word is too little.
+func (s *Session) onlyRetiring(item Item, convicted []string, retirements []Item) []string {
+	backers := lists.Without(item.signers(), convicted)
+	unaccused := backers
+	for _, r := range retirements {
+		believed := !new(item.Change()).OnlyRemoves() || r.Approved || r.Settled() || len(r.signers()) > 1
+		if r.id != item.id && believed {
+			unaccused = lists.Without(unaccused, adminNames(s.Head.Roster.Authority(), r.Change().DropAdmins))
 		}
 	}
-	return names
+	if item.Settled() || item.Approved || len(unaccused) > 0 {
+		return nil
+	}
+	return backers
 }
 
 // unheardOf reports whether a key is no device's, and is not about to be.
