@@ -44,6 +44,7 @@ func TestADoubtfulFileIsRefusedWithItsCause(t *testing.T) {
 		"owner,Beschäftigung\nann,Terminated\n":  "may mark a leaver",
 		"owner\nann\nowner,status\nbea,active\n": "line 1 is like a header, and so is line 3",
 		"owner,site\nann,a\nsite,owner\nb,bea\n": "line 3: this is like a second header",
+		"Owner,HR,Status,Final\nOwner,active,,\nann,no,,\n": "line 1 is like a header, and so is line 2",
 		"owner\nDoe, Ann\n":                      "line 2: 2 cells",
 		"owner\nJos\ufffd\n":                     "not UTF-8",
 		"owner\nann\n\x00\x00\x00":               "not UTF-8",
