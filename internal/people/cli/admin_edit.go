@@ -141,10 +141,17 @@ func handOver(r *roster.Roster, edit roster.MemberEdit) (edits []roster.MemberEd
 	return edits
 }
 
-// absorbers returns the routes that a gateway keeps, and that hold some machines of those that it gives up.
-// The log releases a subnet unless the same change gives its numbers to someone, so the change names these again.
-func absorbers(gateway *roster.Member, dropped []netip.Prefix) []netip.Prefix {
-	return lists.Filter(lists.Without(gateway.Routes, dropped), func(kept netip.Prefix) bool { return slices.ContainsFunc(dropped, kept.Overlaps) })
+// absorbers returns the routes that a gateway keeps, and that hold the whole of one that it gives up. The log releases a subnet
+// unless the same change gives its numbers to someone, so the change names these again. That must grant nothing new.
+func absorbers(saved *roster.Roster, gateway *roster.Member, dropped []netip.Prefix) ([]netip.Prefix, error) {
+	wider := lists.Filter(lists.Without(gateway.Routes, dropped), func(kept netip.Prefix) bool {
+		return slices.ContainsFunc(dropped, func(route netip.Prefix) bool { return kept.Bits() < route.Bits() && kept.Overlaps(route) })
+	})
+	place, _ := saved.Place(gateway.Key)
+	if waiting := lists.Without(wider, place.Routes); len(waiting) > 0 {
+		return nil, withNext(fmt.Errorf("%s would take those machines over, and it still waits", waiting[0]), "let that land or reject it, and run this again")
+	}
+	return wider, nil
 }
 
 // retirement checks that a member has some routes, has left them guarded, or stands by for them. For a standby it returns the mark of a retirement.
@@ -184,8 +191,8 @@ func (a *app) routeCommand() *cobra.Command {
 			case member && standby:
 				edit.Standby, err = s.pairing(cmd.Context(), r, m, subnets, addresses)
 			case member && edit.DropRoutes != nil:
-				if edit.Standby, err = s.retirement(r, m, edit.DropRoutes); edit.Standby == nil {
-					edit.AddRoutes = absorbers(m, edit.DropRoutes)
+				if edit.Standby, err = s.retirement(r, m, edit.DropRoutes); edit.Standby == nil && err == nil {
+					edit.AddRoutes, err = absorbers(s.view.Saved(), m, edit.DropRoutes)
 				}
 			}
 			return roster.Change{Edit: append(handOver(r, edit), edit)}, err

@@ -23,16 +23,21 @@ type rulesEdit func(r *roster.Roster, network roster.Network, args []string) ([]
 func (a *app) rulesCommand() *cobra.Command {
 	member := func(use, short, example string, edit rulesEdit) *cobra.Command {
 		words := strings.Fields(use)
-		return a.proposingAt(&cobra.Command{
+		cmd := &cobra.Command{
 			Use: use, Short: short, Args: operands(words[1:]...),
 			Example: fmt.Sprintf("  qmesh rules %s clinic-a %s--key admin1.key", words[0], example),
-		}, func(s *sitting, r *roster.Roster, args []string) (roster.Change, error) {
+		}
+		return a.proposingAt(cmd, func(s *sitting, r *roster.Roster, args []string) (roster.Change, error) {
 			names, err := r.Matching(args[0])
 			switch {
 			case err != nil:
 				return roster.Change{}, withNext(err, "see 'qmesh rules show'")
 			case edit == nil:
-				return newWithdrawal(r, s.ledger.Roster(), s.view.Survey().Waiting, args[1:]).from(names)
+				past, err := pastRules(cmd.Context(), s.svc)
+				if err != nil {
+					return roster.Change{}, err
+				}
+				return newWithdrawal(r, s.ledger.Roster(), past.Changes, s.view.Survey().Waiting, args[1:]).from(names)
 			}
 			return s.rulesChange(r, names, words[0], edit, args)
 		})

@@ -19,19 +19,28 @@ import (
 type withdrawal struct {
 	// expected has the effect of what this admin has approved, and accepted does not.
 	expected, accepted *roster.Roster
-	// coming holds the rules that waiting changes would add, by network.
-	coming map[string][]roster.Rule
-	texts  []string
-	times  policy.TimeReader
+	// coming holds the rules that waiting changes would add, by network, and opening the networks that they would clear.
+	coming  map[string][]roster.Rule
+	opening map[string]bool
+	// gone holds the rules that recent changes, or this admin's waiting ones, have withdrawn.
+	gone  map[string][]roster.Rule
+	texts []string
+	times policy.TimeReader
 }
 
-func newWithdrawal(expected, accepted *roster.Roster, waiting []signer.Item, texts []string) withdrawal {
-	w := withdrawal{expected, accepted, map[string][]roster.Rule{}, texts, typedTime(time.Now())}
-	for _, item := range waiting {
+func newWithdrawal(expected, accepted *roster.Roster, past []roster.Change, waiting []signer.Item, texts []string) withdrawal {
+	w := withdrawal{expected, accepted, map[string][]roster.Rule{}, map[string]bool{}, map[string][]roster.Rule{}, texts, typedTime(time.Now())}
+	for _, item := range lists.Filter(waiting, func(item signer.Item) bool { return !item.Rejected }) {
 		for _, edit := range item.Change().Networks {
-			if !item.Rejected {
-				w.coming[edit.Name] = append(w.coming[edit.Name], edit.Allow...)
-			}
+			w.coming[edit.Name], w.opening[edit.Name] = append(w.coming[edit.Name], edit.Allow...), w.opening[edit.Name] || edit.Open
+		}
+		if item.Approved {
+			past = append(slices.Clip(past), item.Change())
+		}
+	}
+	for _, c := range past {
+		for _, edit := range c.Networks {
+			w.gone[edit.Name] = append(w.gone[edit.Name], edit.Revoke...)
 		}
 	}
 	return w
@@ -60,7 +69,7 @@ func (w withdrawal) checkHeld(names []string, text string) (unread error) {
 	for _, name := range names {
 		network, _ := w.expected.Network(name)
 		typed, err := policyfile.NewRuleList(w.expected, network.Rules).Parse(text, w.times)
-		if unread = err; err == nil && len(candidates(typed, network.Rules)) > 0 {
+		if unread = err; err == nil && len(w.candidates(name, typed, network.Rules)) > 0 {
 			return nil
 		}
 	}
@@ -71,37 +80,38 @@ func (w withdrawal) edit(name string) (none roster.NetworkEdit, _ error) {
 	expected, _ := w.expected.Network(name)
 	accepted, _ := w.accepted.Network(name)
 	known := slices.Concat(expected.Rules, accepted.Rules, w.coming[name])
-	var taken []roster.Rule
+	var taken, unseen []roster.Rule
 	for _, text := range w.texts {
 		typed, err := policyfile.NewRuleList(w.expected, known).Parse(text, w.times)
 		if err != nil { // it names what only another network's rules do
 			continue
 		}
-		meant := candidates(typed, expected.Rules)
+		meant := w.candidates(name, typed, expected.Rules)
 		if len(meant) > 1 {
 			return none, w.errAmbiguous(name, text, meant)
 		}
 		if meant == nil {
-			meant = candidates(typed, known)
+			meant = w.candidates(name, typed, known)
 		}
-		// Any withdrawal closes an open network, so one that may be open is named only if the rule is known to be on its way.
-		if meant == nil && !expected.Open() && !accepted.Open() {
-			meant = []roster.Rule{typed}
+		if taken = append(taken, meant...); meant == nil {
+			unseen = append(unseen, typed)
 		}
-		taken = append(taken, meant...)
 	}
-	left := lists.Filter(expected.Rules, func(rule roster.Rule) bool { return !slices.ContainsFunc(taken, rule.Equal) })
-	switch {
-	case taken == nil:
+	isTaken := func(rule roster.Rule) bool { return slices.ContainsFunc(taken, rule.Equal) }
+	left := slices.DeleteFunc(slices.Clone(expected.Rules), isTaken)
+	switch mayBeOpen := expected.Open() || accepted.Open() || w.opening[name]; {
+	case taken == nil && (unseen == nil || mayBeOpen): // any withdrawal would close it
 		return none, nil
 	case expected.Closed:
-		return roster.NetworkEdit{Name: name, Revoke: distinct(taken)}, nil
+		return roster.NetworkEdit{Name: name, Revoke: distinct(slices.Concat(taken, unseen))}, nil
 	case expected.Open():
 		return none, withNext(fmt.Errorf("another change to this rule of %s waits", name), "let that land or reject it, and run this again")
 	case len(left) == 0:
 		return none, errNoRuleLeft(name)
+	case taken == nil: // only a grant that this device has not heard of is to lose
+		left = distinct(known)
 	}
-	return roster.Network{Name: name, Rules: distinct(slices.Concat(expected.Rules, taken))}.Edit(left, false), nil
+	return roster.Network{Name: name, Rules: distinct(slices.Concat(left, taken, unseen))}.Edit(left, false), nil
 }
 
 func (w withdrawal) errAmbiguous(network, text string, rules []roster.Rule) error {
@@ -110,12 +120,16 @@ func (w withdrawal) errAmbiguous(network, text string, rules []roster.Rule) erro
 		"give those that are to go, of %s", strings.Join(shown, " "))
 }
 
-// candidates returns the rules that a typed one names: itself, or failing that, those whose pattern stood for fewer networks.
-func candidates(typed roster.Rule, rules []roster.Rule) []roster.Rule {
+// candidates returns those of a network's rules that a typed one names: itself, or failing that, those whose
+// pattern stood for fewer networks. A rule that has outlived a wider one is its successor, and is not meant.
+func (w withdrawal) candidates(network string, typed roster.Rule, rules []roster.Rule) []roster.Rule {
 	if slices.ContainsFunc(rules, typed.Equal) {
 		return []roster.Rule{typed}
 	}
-	return distinct(lists.Filter(rules, func(rule roster.Rule) bool { return standsFor(typed, rule) }))
+	return distinct(lists.Filter(rules, func(rule roster.Rule) bool {
+		wider := func(gone roster.Rule) bool { return standsFor(typed, gone) && !standsFor(rule, gone) }
+		return standsFor(typed, rule) && !slices.ContainsFunc(w.gone[network], wider)
+	}))
 }
 
 // distinct leaves out repeats, as when a promotion has made two rules alike.

@@ -208,14 +208,19 @@ func (a *app) readPolicy(ctx context.Context, svc api.Service, name string, over
 	if source.text, err = paste.Decode(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if data, err = svc.Export(ctx, api.RuleEdits); err != nil {
-		return nil, err
-	}
-	source.past, err = wire.DecodeVouched[api.PastRules](data)
+	source.past, err = pastRules(ctx, svc)
 	for _, position := range source.past.Positions {
 		source.labels = append(source.labels, fmt.Sprint("entry ", position))
 	}
 	return source, err
+}
+
+func pastRules(ctx context.Context, svc api.Service) (api.PastRules, error) {
+	data, err := svc.Export(ctx, api.RuleEdits)
+	if err != nil {
+		return api.PastRules{}, err
+	}
+	return wire.DecodeVouched[api.PastRules](data)
 }
 
 // A policyPlan is what a file would do.

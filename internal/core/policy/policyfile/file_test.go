@@ -264,4 +264,10 @@ func TestAFileUndoesAWithdrawalIfItGrantsAnyOfIt(t *testing.T) {
 	expect(first+"network:clinic-2 -> any tcp", 1)
 	expect(first+"network:clinic-3 -> any tcp/104", 0)
 	expect(first+"network:clinic-* -> any tcp/443", 0)
+
+	for _, text := range []string{first + "network:clinic-2 -> any tcp/104,105", first} {
+		c := propose(t, r, text)
+		r, past = apply(t, r, c), append(past, c)
+	}
+	expect(first+byPattern, 1) // although a file has since withdrawn a part of it
 }

@@ -92,9 +92,9 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 		past := newestFirst[edit.Name]
 		present, _ := r.Network(edit.Name)
 		// reverses notes the newest edit of which the file would reverse some part.
-		reverses := func(partOf func(past roster.NetworkEdit) roster.NetworkEdit) {
+		reverses := func(partOf func(past roster.NetworkEdit, byFile bool) roster.NetworkEdit) {
 			for _, u := range past {
-				if u.Part = partOf(u.Part); u.Part.EditsRules() {
+				if u.Part = partOf(u.Part, earlier[u.Index].FromPolicy); u.Part.EditsRules() {
 					u.Part.Name = edit.Name
 					if !earlier[u.Index].FromPolicy && !slices.ContainsFunc(found, func(o Undoing) bool { return reflect.DeepEqual(o, u) }) {
 						found = append(found, u)
@@ -105,7 +105,10 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 		}
 		for _, rule := range edit.Allow {
 			stood := slices.ContainsFunc(past, func(u Undoing) bool { return slices.ContainsFunc(u.Part.Allow, rule.Equal) })
-			reverses(func(past roster.NetworkEdit) roster.NetworkEdit {
+			reverses(func(past roster.NetworkEdit, byFile bool) roster.NetworkEdit {
+				if byFile { // whose word on another rule hides no withdrawal by hand
+					past.Revoke = lists.Filter(past.Revoke, rule.Equal)
+				}
 				if gone := regranted(past, present, rule, now); gone != nil {
 					return roster.NetworkEdit{Revoke: gone}
 				}
@@ -114,13 +117,13 @@ func Undone(r *roster.Roster, c roster.Change, earlier []roster.Change, now time
 		}
 		for _, rule := range edit.Revoke {
 			if _, widened := (roster.Network{Name: edit.Name, Rules: edit.Allow}).Covers(rule); !widened && !rule.Ends.PassedBy(now) {
-				reverses(func(past roster.NetworkEdit) roster.NetworkEdit {
+				reverses(func(past roster.NetworkEdit, _ bool) roster.NetworkEdit {
 					return roster.NetworkEdit{Allow: lists.Filter(past.Allow, rule.Equal)}
 				})
 			}
 		}
 		if edit.Only && len(edit.Allow) == 0 {
-			reverses(func(past roster.NetworkEdit) roster.NetworkEdit { return roster.NetworkEdit{Open: past.Open} })
+			reverses(func(past roster.NetworkEdit, _ bool) roster.NetworkEdit { return roster.NetworkEdit{Open: past.Open} })
 		}
 		if i := slices.IndexFunc(past, func(u Undoing) bool { return u.Part.EditsRules() }); edit.Open && i >= 0 && !earlier[past[i].Index].FromPolicy {
 			found = append(found, past[i])
