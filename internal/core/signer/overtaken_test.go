@@ -91,19 +91,49 @@ func TestAnAdminsDeskIsBeyondADelegate(t *testing.T) {
 	}
 }
 
-// The log keeps the order of its queue, so a revocation cannot overtake a request that the agents have approved.
-func TestKnownIssueAQueuedRequestLandsAfterItsRevocationIsDecided(t *testing.T) {
-	h := newHelpdesk(t, 10)
-	undecided := h.propose(1, h.mesh, h.edit("server", roster.MemberEdit{Owner: new("cat")}))
-	h.ask(h.hire("intruder"))
-	h.serve(1, 2, 3, 4, 5)
-	h.enact(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}})
-	if _, in := h.mesh.Roster().ByName("intruder"); in {
-		t.Fatal("the request did not wait")
+// One of the five agents has voted for an undecided change, so they cannot pass it.
+func TestARequestThatWaitsBehindAnUndecidedChangeEndsWithItsDelegation(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		h := newHelpdesk(t, 10)
+		undecided := h.propose(1, h.mesh, h.edit("server", roster.MemberEdit{Owner: new("cat")}))
+		h.ask(h.hire("intruder"))
+		h.ask(h.replace("phone0", "heir"))
+		h.ask(h.remove("phone1"))
+		if h.serve(1, 2, 3, 4, 5); !h.mesh.Barred(h.org.Key("phone1")) {
+			t.Error("a removal waits too")
+		}
+		if revoked {
+			h.enact(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}})
+		}
+		h.approve(h.mesh, undecided, 2, 3, 4, 5)
+		h.serve(everyAgent...)
+		h.serve(everyAgent...)
+		for _, name := range []string{"intruder", "heir"} {
+			if _, in := h.mesh.Roster().ByName(name); in == revoked {
+				t.Errorf("with revoked=%v, %s is a member: %v\n%s", revoked, name, in, h)
+			}
+		}
 	}
-	h.approve(h.mesh, undecided, 2, 3, 4, 5)
-	h.serve(everyAgent...)
-	if _, in := h.mesh.Roster().ByName("intruder"); !in {
-		t.Error("the request is void now, so turn this test round and take the issue off the list")
+}
+
+func TestALateRequestDoesNotUndoItsCorrection(t *testing.T) {
+	for _, accepted := range []bool{true, false} {
+		h := newHelpdesk(t, 10)
+		soon, later := roster.Expiry(h.time().Add(time.Minute).Unix()), roster.Expiry(h.time().Add(time.Hour).Unix())
+		ending := func(at roster.Expiry) delegation.Request {
+			c := h.edit("laptop", roster.MemberEdit{Expires: at})
+			c.Seen = h.mesh.Roster().Revision()
+			return h.sign(c)
+		}
+		mistake := ending(soon)
+		h.open, h.stalled = append(h.open, ending(later)), !accepted
+		h.serve(everyAgent...)
+		h.open = append(h.open, mistake)
+		h.serve(everyAgent...)
+		h.stalled = false
+		h.serve(everyAgent...)
+		if m, _ := h.mesh.Roster().ByName("laptop"); m.Expires != later {
+			t.Errorf("with accepted=%v, access ends at %s", accepted, m.Expires)
+		}
 	}
 }

@@ -44,14 +44,19 @@ func enrollingHandlers(s Service) map[string]http.HandlerFunc {
 			}
 			return s.IssueCodes(ctx, tickets)
 		}),
-		"gather": answer(func(ctx context.Context, encoded []byte) ([]byte, error) {
-			q, err := wire.Decode[enrol.Query](encoded)
-			if err != nil {
-				return nil, err
-			}
-			gathered, err := s.Gather(ctx, q)
-			return wire.Encode(gathered), err
-		}),
+		"gather": func(w http.ResponseWriter, r *http.Request) {
+			answer(func(ctx context.Context, encoded []byte) ([]byte, error) {
+				q, err := wire.Decode[enrol.Query](encoded)
+				if err != nil {
+					return nil, err
+				}
+				gathered, err := s.Gather(ctx, q)
+				if !r.URL.Query().Has("logged") { // the previous release refuses a field that it does not know
+					gathered.Logged = nil
+				}
+				return wire.Encode(gathered), err
+			})(w, r)
+		},
 	}
 }
 
@@ -62,9 +67,9 @@ func (c *Client) IssueCodes(ctx context.Context, tickets []enrol.Ticket) (Issued
 
 // Gather implements Service.
 func (c *Client) Gather(ctx context.Context, q enrol.Query) (Gathered, error) {
-	encoded, err := call[[]byte](ctx, c, "gather", wire.Encode(q))
+	encoded, err := call[[]byte](ctx, c, "gather?logged", wire.Encode(q))
 	if err != nil {
 		return Gathered{}, err
 	}
-	return wire.Decode[Gathered](encoded)
+	return wire.DecodeUnsigned[Gathered](encoded)
 }

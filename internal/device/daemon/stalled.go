@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -185,6 +186,9 @@ func (w stall) words(owner string, following []string) string {
 		text += ", and had too many requests open"
 	case w.Owner != nil: // the previous release stored these words with Asked
 		text += ", and too few agents approved"
+	}
+	if owner != "" { // since the report may outlast that
+		text += fmt.Sprintf(" while %.30s had it", owner)
 	}
 	if len(following) > 0 {
 		text += " (next: " + lists.Few(following, 2) + ")"

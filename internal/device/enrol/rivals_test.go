@@ -33,6 +33,25 @@ func TestAMemberIsJudgedByTheCodeThatAddedIt(t *testing.T) {
 	}
 }
 
+func TestAMemberCannotLeaveItsRivalBehind(t *testing.T) {
+	for _, recorded := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			codes, _ := w.issue(2)
+			id := store.NewIdentity("thief", nil)
+			stolen := codes[0].Sign(&id)
+			if include(&w.added, stolen.Key); recorded {
+				w.add(stolen)
+			}
+			w.hubs[0].take(stolen, newSlip(codes[0]), codes[1].Sign(&id))
+			time.Sleep(time.Minute)
+			if got := w.reportsOn(stolen.Key); got != 1 {
+				t.Errorf("with recorded=%v, it has %d reports", recorded, got)
+			}
+		})
+	}
+}
+
 func TestASecondKeyIsReportedWhateverTheHubsHaveForgotten(t *testing.T) {
 	for name, forget := range map[string]func(*world){
 		"they lose their files": func(w *world) {

@@ -71,18 +71,24 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 	}
 	left := lists.Filter(roll.ready, func(row inventory.Row) bool { return !o.view.Roster().Has(roll.slips[row.Line].Key) })
 	if o.delegated() && len(left) > roster.MaxDelegatedDevices {
-		return o.runInParts(ctx, left)
+		return o.runInParts(ctx, left, roster.MaxDelegatedDevices)
+	} else if o.delegated() {
+		return o.runInParts(ctx, roll.ready, len(roll.ready))
 	}
-	if err = o.run(ctx, inventory.Table{Rows: roll.ready}); err == nil && o.asked && !o.delegated() && o.ledger.Roster().Authority().K > 1 {
+	if err = o.run(ctx, inventory.Table{Rows: roll.ready}); err == nil && o.asked && o.ledger.Roster().Authority().K > 1 {
 		o.notef("An admin who has the inventory can instead run this same command, which also checks each device against its row.")
 	}
 	return err
 }
 
-// runInParts makes as many requests as a delegate needs. It stops at the first that is not accepted.
-func (o *rollout) runInParts(ctx context.Context, rows []inventory.Row) error {
-	for some := range slices.Chunk(rows, roster.MaxDelegatedDevices) {
-		if err := o.afresh().run(ctx, inventory.Table{Rows: some}); err != nil {
+// runInParts makes as many requests as a delegate needs, and halves one that is too long. It stops at the first that is not accepted.
+func (o *rollout) runInParts(ctx context.Context, rows []inventory.Row, most int) error {
+	for some := range slices.Chunk(rows, most) {
+		err := o.afresh().run(ctx, inventory.Table{Rows: some})
+		if errors.Is(err, wire.ErrOversized) && len(some) > 1 {
+			err = o.runInParts(ctx, some, (len(some)+1)/2)
+		}
+		if err != nil {
 			return err
 		}
 		if err := o.refresh(ctx); err != nil {

@@ -56,8 +56,8 @@ func (s *sitting) checkDelegated(item signer.Item) error {
 		return nil
 	}
 	_, err := s.view.DraftRequest(item.Change(), nil)
-	if removed := item.Change().Remove; len(removed) > 0 {
-		return withNext(err, "nothing was signed, so see 'qmesh delegate list', or ask the admins with 'qmesh report %s'", s.ledger.Roster().Label(removed[0]))
+	if c := item.Change(); c.OnlyAsksToRemove() {
+		return withNext(err, "nothing was signed, so see 'qmesh delegate list', or ask the admins with 'qmesh report %s'", s.ledger.Roster().Label(c.Remove[0]))
 	}
 	return withNext(err, "nothing was signed, so see 'qmesh delegate list', or ask an admin")
 }

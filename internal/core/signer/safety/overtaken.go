@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func (v *View) stillAsSeen(c *roster.Change) error {
 		body, _ := e.Open() // the ledger opened it before taking it
 		for i := range body.Changes {
 			edit := &body.Changes[i]
-			allowedFor := sameDelegate(c, edit) && (len(c.Remove) == 0 || !madeAfter(edit, c))
+			allowedFor := sameDelegate(c, edit) && !madeAfter(edit, c)
 			if shared := lists.Among(c.Subjects(), edited(edit.Edit)); len(shared) > 0 && !allowedFor {
 				return fmt.Errorf("%w: %s has been edited since this was asked for; look at it, and ask again", roster.ErrUndelegated, v.Head.Roster.Label(shared[0]))
 			}
@@ -29,7 +30,7 @@ func (v *View) stillAsSeen(c *roster.Change) error {
 	}
 	for _, n := range v.Nodes {
 		for i, id := range n.IDs {
-			if err := v.CheckOwners(c, &n.Changes[i]); err != nil && v.waits(&n.Changes[i], id) {
+			if err := cmp.Or(v.CheckOwners(c, &n.Changes[i]), v.checkCorrected(c, &n.Changes[i])); err != nil && v.waits(&n.Changes[i], id) {
 				return err
 			}
 		}
@@ -45,6 +46,17 @@ func (v *View) CheckOwners(c, other *roster.Change) error {
 	handed := edited(lists.Filter(other.Edit, func(e roster.MemberEdit) bool { return e.Owner != nil }))
 	if i := slices.IndexFunc(handed, func(key wire.Key) bool { return slices.Contains(c.Remove, key) }); i >= 0 {
 		return fmt.Errorf("%w: a later change gives %s another owner; look at it, and ask again", roster.ErrUndelegated, v.Head.Roster.Label(handed[i]))
+	}
+	return nil
+}
+
+// checkCorrected refuses an edit that is still outside the queue, where the same delegate's later edit of the device is.
+func (v *View) checkCorrected(c, queued *roster.Change) error {
+	if !sameDelegate(c, queued) || !madeAfter(queued, c) {
+		return nil
+	}
+	if shared := lists.Among(edited(c.Edit), edited(queued.Edit)); len(shared) > 0 && v.proposed(c.ID()).change == nil {
+		return fmt.Errorf("%w: a later request edits %s too; look at it, and ask again", roster.ErrUndelegated, v.Head.Roster.Label(shared[0]))
 	}
 	return nil
 }
