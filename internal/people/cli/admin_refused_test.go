@@ -134,3 +134,20 @@ func TestAnApprovalThatTheRecordKeepsIsNotCalledFailed(t *testing.T) {
 		t.Errorf("the state is %q, with: %v", f.report.State, err)
 	}
 }
+
+// A retiring admin's vote may be all that lets a reseat go on, though it is on no entry that holds the reseat.
+func TestARoundThatVotesForAnotherEntryIsNotThrownAway(t *testing.T) {
+	a := newApprover(t)
+	s := a.sit(a.device).view
+	unplaced, err := s.Prepare(signer.Proposal{Change: roster.Change{Suffix: "other.internal"}})
+	a.must(err)
+	d := decision{approve: []signer.Item{unplaced}}
+	if !d.refused(s, signer.ErrReseat) {
+		t.Error("a round that signed nothing stands")
+	}
+	a.must(s.Approve(s.Survey().Waiting...))
+	_, err = s.Sign(signer.Options{})
+	if a.must(err); d.refused(s, signer.ErrReseat) {
+		t.Error("a round that voted is refused")
+	}
+}

@@ -95,10 +95,13 @@ func (d decision) news() decision {
 	return d
 }
 
-// refused reports whether a round that something held back has left no signature on anything that the owner approved.
+// refused reports whether a round that something held back has nothing to show for the owner's approval.
+// That may be a vote on another entry, as when a retiring admin clears the way for a reseat.
 func (d decision) refused(after *signer.Session, held error) bool {
-	counts := func(item signer.Item) bool { return after.Published(item) || !d.proposal && after.SignedItsOrder(item) }
-	return held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, counts)
+	if !d.proposal && (after.Voted() || slices.ContainsFunc(d.approve, after.SignedItsOrder)) {
+		return false
+	}
+	return held != nil && len(d.approve) > 0 && len(d.begun) == 0 && !slices.ContainsFunc(d.approve, after.Published)
 }
 
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
