@@ -43,6 +43,9 @@ func TestAPassOpensTheLogOnlyWhileItsAdminServes(t *testing.T) {
 	if len(desk.view.Secrets) > 0 || desk.view.LeaseEnd > 0 {
 		t.Error("the desk has the group secret or a lease")
 	}
+	if m.run(3*time.Minute, nil); len(desk.VoucherWarnings(desk.time())) > 0 {
+		t.Errorf("the desk never had a lease, and warns: %q", desk.VoucherWarnings(desk.time()))
+	}
 	g.take(records(m.org.Append(roster.Change{DropAdmins: []wire.Key{admin.Public()}})))
 	g.take(records(m.org.Append(m.org.Add(newcomer("new")))))
 	if m.run(time.Minute, desk.atHead) {

@@ -272,7 +272,7 @@ func (v *vouching) soon() { v.r.stepAt = v.r.now.Boot }
 
 // VoucherWarnings says what needs a person about the lease, the group secret or sealing.
 func (r *Replica) VoucherWarnings(now clock.Time) []string {
-	if r.v.keeper == nil || r.isBarred(r.self) {
+	if r.v.keeper == nil || !r.ledger.Roster().Has(r.self) || r.isBarred(r.self) {
 		return nil
 	}
 	warnings := slices.Concat(r.Lease(now).Warnings(), r.v.unprovenWarnings(), r.v.sealWarnings(now))

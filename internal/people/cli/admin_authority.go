@@ -210,6 +210,13 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		s.notef("With no daemon running, nothing here can check that the vouchers of %s answer.", item.ID)
 		return nil
 	}
+	if w, err := s.svc.Introduce(ctx, nil); err == nil && w.Waiting && !item.Reseat { // no voucher answers it
+		if proposer {
+			return withNext(errors.New("a change of vouchers needs a check of which of them answer"), "run this at a device that is a member")
+		}
+		s.notef("This computer is not a member yet, so it cannot check that the vouchers of %s answer.", item.ID)
+		return nil
+	}
 	if item.Reseat {
 		return s.checkReseat(ctx, item, proposer)
 	}

@@ -93,7 +93,9 @@ func (s *sitting) listings(ctx context.Context, r *roster.Roster, devices []stri
 		keys = lists.Filter(r.Authority().Vouchers, r.Has)
 	}
 	for _, key := range keys {
-		if !s.view.Saved().Authority().IsVoucher(key) {
+		if seated := s.view.Saved().Authority().IsVoucher(key); !seated && r.Authority().IsVoucher(key) {
+			return nil, withNext(fmt.Errorf("the change that makes %s a voucher still waits", r.Label(key)), "see 'qmesh pending', and run this again once that is accepted")
+		} else if !seated {
 			return nil, withNext(fmt.Errorf("%s is no voucher, so it cannot be a hub", r.Label(key)), "run 'qmesh voucher add %s' first", r.Label(key))
 		}
 		listed, _ := r.Hub(key)

@@ -137,7 +137,7 @@ func (s *sitting) followOrders(ctx context.Context, keys []wire.Key) {
 			}
 		}
 		device := s.ledger.Roster().Label(key)
-		if len(policy.Candidates(s.ledger.Roster(), device)) != 1 {
+		if len(policy.Candidates(s.ledger.Roster(), device)) != 1 || len(policy.Candidates(s.view.Roster(), device)) != 1 { // a successor may take the name
 			device = key.String()
 		}
 		s.notef("Follow the cut-off with 'qmesh receipts %s'.", device)
