@@ -6,4 +6,4 @@
 - **Fix.** An opener carries the proposal that the carry order puts first, and moves nothing else for it.
 - **Cost.** None measured.
 - **Test.** `TestAnUntimedRemovalTakesNoLaterChangeAheadOfASavedOne` in `internal/core/signer`.
-- **A false alarm beside it.** The simulator called a change lost whose parent had its votes but never its denials, and so was never saved. The check now counts denials too.
+- **A false alarm beside it.** The simulator called a change lost whose parent had its votes but never its denials, and so was never saved. The check now counts denials too. That holds in honest runs as well, and is no wider than the rule: an opener is saved only with k votes and n−k+1 denials of each drop, and a child only behind a saved parent. The check counts every denial that was ever signed, delivered or not, so it excuses only what no device could have saved.

@@ -87,6 +87,12 @@ func TestLostHistoryHidesNoChangeAndDoesNotStopTheLog(t *testing.T) {
 	}
 }
 
+func TestKnownIssueASavedChangeOfUnknownFateIsNotLoggedUnlessProposedAfresh(t *testing.T) {
+	if r := runRestores(130013824, nil); r.Seen[leftToAPerson] == 0 {
+		t.Errorf("the change is logged (%v): take it out of the known issues", r.Failure)
+	}
+}
+
 func runRestores(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	s := drawScenario(w.rng)
