@@ -43,12 +43,6 @@ func newSystem(endpoint bool, logger *slog.Logger) *system {
 	return n
 }
 
-// onlyInMesh reports whether an address is a member's, and no neighbour's. The guards let this socket past them, so a
-// datagram for it would leave by the router. One may be asked for, as in answer to a phone whose tunnel has carried its own packets.
-func (n *system) onlyInMesh(to netip.Addr) bool {
-	return n.view != nil && n.view().Roster.Gave(to) && !n.host.now().isLocal(to)
-}
-
 func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {
 	listener := net.ListenConfig{KeepAlive: -1, Control: tuneTCP}
 	listener.SetMultipathTCP(false)

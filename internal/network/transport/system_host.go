@@ -38,6 +38,8 @@ type hostState struct {
 	// own and everyone cover every link, so that a device is found on one that is not ours yet.
 	own      map[netip.Addr]bool
 	everyone []netip.Addr
+	// lone holds the address of each virtual link that has no subnet, as the tunnel's has none.
+	lone map[int]netip.Addr
 }
 
 func (h *hostState) isLocal(addr netip.Addr) bool {
@@ -126,7 +128,7 @@ func (w *hostWatch) scan(moved func()) (ok bool) {
 }
 
 func (w *hostWatch) describe(links []hostLink) *hostState {
-	h := &hostState{links: map[int]bool{}, own: map[netip.Addr]bool{}}
+	h := &hostState{links: map[int]bool{}, own: map[netip.Addr]bool{}, lone: map[int]netip.Addr{}}
 	for i, addr := range farAway {
 		h.waysOut[i] = routeTo(addr, netip.Addr{})
 		w.carrying[h.waysOut[i].link] = true
@@ -137,6 +139,9 @@ func (w *hostWatch) describe(links []hostLink) *hostState {
 		ours = func(l hostLink) bool { return len(l.prefixes) > 0 && l.broadcast }
 	}
 	for _, l := range links {
+		if i := slices.IndexFunc(l.prefixes, func(p netip.Prefix) bool { return p.Bits() == 32 && p.Addr().Is4() }); i >= 0 && l.virtual {
+			h.lone[l.index] = l.prefixes[i].Addr()
+		}
 		l.prefixes = slices.DeleteFunc(l.prefixes, func(p netip.Prefix) bool { return bound && p.Addr() != w.listen })
 		if len(l.prefixes) == 0 {
 			continue

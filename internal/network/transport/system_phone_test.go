@@ -37,7 +37,8 @@ func TestNoDatagramLeavesForAMembersMeshAddress(t *testing.T) {
 	t.Parallel()
 	org := chaintest.New(chaintest.Spec{Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 2)})
 	member, _ := org.Head.Roster.ByName("clinic-1-gateway")
-	v := &view.View{Roster: org.Head.Roster}
+	self, _ := org.Head.Roster.ByName("clinic-1-device-1")
+	v := &view.View{Roster: org.Head.Roster, Self: self.Key}
 	s := &systemSocket{system: &system{proxy: new(webProxy), view: func() *view.View { return v }}, main: new(systemPort)}
 	s.host.state.Store(new(hostState))
 	s.latest.Store(s.main)
@@ -49,6 +50,15 @@ func TestNoDatagramLeavesForAMembersMeshAddress(t *testing.T) {
 	}
 	if !leaves(v.Roster.Pools()[0].Last.Next()) {
 		t.Error("none leaves for a host whose address only lies in the range")
+	}
+	const uplink, tunnel = 2, 9
+	s.host.state.Store(&hostState{lone: map[int]netip.Addr{tunnel: self.Addr}})
+	s.main.proved.Store(true)
+	for _, link := range []int{tunnel, uplink, tunnel} {
+		s.heard(s.main, datagram{from: netip.AddrPortFrom(member.Addr, DefaultPort), at: ingress{link: link}})
+		if answered := leaves(member.Addr); answered != (link == uplink) {
+			t.Errorf("a call from that address by link %d is answered: %t", link, answered)
+		}
 	}
 	if s.host.state.Store(&hostState{prefixes: []netip.Prefix{netip.PrefixFrom(member.Addr, 24)}}); !leaves(member.Addr) {
 		t.Error("none leaves for a neighbour on a LAN with the mesh's numbers")

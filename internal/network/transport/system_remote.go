@@ -144,14 +144,32 @@ func (w wayOut) plain() bool {
 	return w.port != nil && !w.source.IsValid() && !w.copied && !w.unmarked && w.to.Addr().Zone() == ""
 }
 
-// wayOut counts the packet as sent.
+// onlyInMesh reports whether a remote's address is a member's, and nothing shows that a host outside the tunnel has it too.
+// A neighbour may, and so may a site whose provider uses the mesh's numbers.
+func (n *system) onlyInMesh(r *remote, addr netip.Addr, host *hostState) bool {
+	if n.view == nil {
+		return false
+	}
+	v := n.view()
+	if !v.Roster.Gave(addr) || host.isLocal(addr) {
+		return false
+	}
+	_, member := v.Roster.ByAddr(addr)
+	self, admitted := v.Roster.Member(v.Self)
+	return member && (r.port == nil || admitted && host.lone[r.at.link] == self.Addr)
+}
+
+// wayOut counts the packet as sent. The guards let this socket past them, so what is for a member's mesh address would leave by the router.
 func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
-	if s.proxy.standsIn(to.Addr()) || s.onlyInMesh(to.Addr()) {
+	if s.proxy.standsIn(to.Addr()) {
 		return wayOut{to: to}
 	}
 	host, r, now := s.host.now(), s.remotes.get(to), time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if s.onlyInMesh(r, to.Addr(), host) {
+		return wayOut{to: to}
+	}
 	w := wayOut{to: to, remote: r, port: r.port, source: r.sourceFor(to.Addr(), host), unmarked: now.Before(r.unmarkedUntil)}
 	missed := !packet.IsPiece(data) && r.miss(now) // one piece draws no answer
 	w.copied, w.first = missed && !host.isLocal(to.Addr()), r.misses == silentAfter
