@@ -2,6 +2,7 @@ package guards
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -76,4 +77,13 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	rig.MustNotEcho(t, pc, "tcp", other)
 	gateway.Daemon.Stop(os.Kill)
 	rig.MustNotEcho(t, pc, "udp", allowed)
+
+	gateway.Up()
+	end := time.Now().Add(30 * time.Second)
+	change("rules", "add", "clinic", "192.168.2.9 -> 192.168.1.9 udp/23 until "+end.UTC().Format(time.RFC3339))
+	ns.Eventually(t, "the short rule", func() error { return rig.Echoes(pc, "udp", other, 100) })
+	gateway.Shell(fmt.Sprint("nft list ruleset >saved; kill -STOP ", gateway.Daemon.PID))
+	time.Sleep(time.Until(end.Add(5 * time.Second)))
+	rig.MustNotEcho(t, pc, "udp", other)
+	rig.MustEcho(t, pc, "udp", allowed, 100)
 }

@@ -5,5 +5,5 @@
 - **Cause.** The manual has a gateway turn forwarding on. The guards checked by which link a packet for a served host left, and not by which it came.
 - **Fix.** What comes to a served host from another link must be a reply, a guest's, for a port that the owner forwards, for the mesh's own UDP port, or allowed by a rule between two routed machines. The guards hold those rules, on a standby too, and while it is astray.
 - **Not chosen.** Sending those packets through the gate would have kept the rules in one place. But a clinic's router would then part its own LANs whenever the daemon stopped or lapsed.
-- **Cost.** A clinic that relied on that forwarding needs a route and a rule. A timed rule between two routed machines starts and ends up to a second late. An idle connection is reset only when it next speaks, and the journal of visits does not see these flows. Windows is unchanged, since its filters for forwarding know neither ports nor replies.
+- **Cost.** A clinic that relied on that forwarding needs a route and a rule. A timed rule between two routed machines starts and ends up to a second late. A tester showed that a hung daemon kept it open, so the kernel also ends it, 3 s late, by the machine's clock. An idle connection is reset only when it next speaks, and the journal of visits does not see these flows. Windows is unchanged, since its filters for forwarding know neither ports nor replies. `TestKnownIssueAGatewayCarriesAnyoneIntoItsSubnet` in `host/winfw` shows that.
 - **Test.** `TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule` in `e2e/guards`.

@@ -55,6 +55,8 @@ type flow struct {
 	mirrored bool
 	// guessed is set while alias may not be the address by which the other end called.
 	guessed bool
+	// atHome is set if the other end was of the routed machine's clinic when that last sent.
+	atHome bool
 	// notedSilent is set while its last note has it fall silent, so that the next gate would forget it early.
 	notedSilent bool
 	// outlivedStack is set if it dates from before this daemon, and so before the network stack in it.
@@ -75,9 +77,12 @@ func (f *flow) admitsReplies(now time.Duration) bool {
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.answered, f.served = f.answered || reply, f.served || reply && h.role != resetting
 	h.reply, h.served = reply, f.served
-	// A routed machine answers under the address that it was called by.
-	if h.outOfSubnet && (f.answered || h.proto == TCP) {
-		h.alias = f.alias
+	// A routed machine answers under the address that it was called by. Its own stream gives up the plain one when the other end leaves home.
+	if atHome := h.alias == [4]byte{}; h.outOfSubnet {
+		left := f.atHome && !atHome && !reply && f.alias == [4]byte{}
+		if f.atHome = atHome; h.proto == TCP || f.answered && !left {
+			h.alias = f.alias
+		}
 	}
 	f.alias = h.alias
 	switch {
@@ -265,8 +270,7 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 			f.undated = !f.allowed && p.continues(key, f, opener, other, p.awaitsDate)
 		} else {
 			f.allowed = p.allows(key, opener, other)
-			// A routed machine that called takes a source afresh, if the one that it has may no longer mean it.
-			if rosterChanged && opener.Routed() && (f.alias == [4]byte{} || p.lostAlias(f)) {
+			if rosterChanged && opener.Routed() && p.lostAlias(f) { // so that it takes a source afresh
 				f.answered = false
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/core/roster"
@@ -41,35 +42,54 @@ type Crossing struct {
 	To    netip.Prefix       `json:"to"`
 	Proto uint8              `json:"proto,omitempty"`
 	Ports []roster.PortRange `json:"ports,omitempty"`
+	// Until is a moment by this machine's clock, just after the rule's end, that closes it even if the daemon hangs. It may be zero.
+	Until time.Time `json:"-"`
 }
 
-// Crossings returns those of some rules for the subnets that this device routes or stands by for.
-func (l *Layout) Crossings(wanted func(*roster.Rule) bool) (all []Crossing) {
+// crossingRules returns those of some rules for the subnets that this device routes or stands by for.
+func (l *Layout) crossingRules(wanted func(*roster.Rule) bool) (rules []*roster.Rule) {
 	gateway, ok := l.Roster.Member(l.Principal)
 	if !ok || len(gateway.Routes) == 0 {
 		return nil
 	}
 	anyHost := End{gateway, netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
 	eachGrant(l.Roster, anyHost, anyHost, wanted, func(g Grant) bool {
-		all = append(all, crossingOf(new(g.rule(l.Roster))))
+		rules = append(rules, new(g.rule(l.Roster)))
 		return true
 	})
-	return all
+	return rules
 }
 
 func crossingOf(rule *roster.Rule) Crossing {
-	return Crossing{rule.From.Subnet, rule.To.Subnet, rule.Proto, rule.Ports}
+	return Crossing{From: rule.From.Subnet, To: rule.To.Subnet, Proto: rule.Proto, Ports: rule.Ports}
 }
 
-// TimedCrossings returns those with a start or an end that are in force, and whether the clock alone could change that.
-func (l *Layout) TimedCrossings(v *view.View, now clock.Time) (inForce []Crossing, changing bool) {
-	extended := func(later *roster.Rule) bool {
-		return l.Crossings(func(earlier *roster.Rule) bool {
-			return v.HandsOver(earlier, later, now) && reflect.DeepEqual(crossingOf(earlier), crossingOf(later))
-		}) != nil
+// Crossings returns those with no start and no end.
+func (l *Layout) Crossings() (all []Crossing) {
+	for _, rule := range l.crossingRules(func(rule *roster.Rule) bool { return !rule.Timed() }) {
+		all = append(all, crossingOf(rule))
 	}
-	inForce = l.Crossings(func(rule *roster.Rule) bool {
-		return rule.Timed() && (v.InForce(rule, now) || v.MayHaveStarted(rule, now) && extended(rule))
-	})
-	return inForce, l.Crossings(func(rule *roster.Rule) bool { return rule.Timed() && !slices.Contains(v.Ended, rule.Ends) }) != nil
+	return all
+}
+
+// TimedCrossings returns the others that are in force, and whether the clock alone could change that.
+func (l *Layout) TimedCrossings(v *view.View, now clock.Time) (inForce []Crossing, changing bool) {
+	const slack = 3 * time.Second // in which a daemon that runs brings in the rule that follows
+	date, _ := v.Date(now)
+	timed := l.crossingRules((*roster.Rule).Timed)
+	for _, rule := range timed {
+		c := crossingOf(rule)
+		changing = changing || !slices.Contains(v.Ended, rule.Ends)
+		extends := func(earlier *roster.Rule) bool {
+			return v.HandsOver(earlier, rule, now) && reflect.DeepEqual(crossingOf(earlier), c)
+		}
+		if !v.InForce(rule, now) && !slices.ContainsFunc(timed, extends) {
+			continue
+		}
+		if rule.Ends != 0 {
+			c.Until = rule.Ends.Time().Add(now.Wall.Sub(date).Round(time.Second) + slack)
+		}
+		inForce = append(inForce, c)
+	}
+	return inForce, changing
 }

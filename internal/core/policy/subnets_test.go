@@ -332,6 +332,24 @@ func TestARoutedMachinesFlowsFollowAWiderRouteOrAreReset(t *testing.T) {
 	}
 }
 
+func TestARoutedMachinesStreamKeepsItsPlainSourceUntilTheOtherEndMoves(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 1, "gw0")
+	const laptop = "laptop0-0"
+	for _, network := range []string{"hq", "c0", "c1"} {
+		s.rules(network, "network:c0,192.168.7.9 -> any any")
+	}
+	unique := s.unique("192-168-7-9.c0")
+	for _, server := range []string{"records", laptop} {
+		s.want("", "", s.udp(box, 1, server, 7))
+		s.want("", server, s.udp(server, 7, box, 1))
+	}
+	s.edit(roster.MemberEdit{Key: s.key(laptop), Join: []string{"c1"}, Leave: []string{"c0"}})
+	for range 2 {
+		s.passes("", s.udp(box, 1, "records", 7), s.udp(box, 1, "records", 7))
+		s.passes("", s.udp(box, 1, laptop, 7), s.udp(unique, 1, laptop, 7))
+	}
+}
+
 func TestASYNLosesItsOfferOfOtherPathsAndNoMore(t *testing.T) {
 	s := newSite(t, "archive")
 	syn := func(options string) []byte {

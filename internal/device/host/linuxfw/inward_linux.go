@@ -2,6 +2,7 @@ package linuxfw
 
 import (
 	"slices"
+	"time"
 
 	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
@@ -60,7 +61,7 @@ func (r ruleset) cross() (rules []phrase) {
 	}
 	if r.live {
 		for _, c := range r.Behind.Timed {
-			rules = append(rules, crossing(c, rule(setMark(passMark), back))...)
+			rules = append(rules, crossing(c, rule(before(c.Until), setMark(passMark), back))...)
 		}
 	} else {
 		rules = append(rules, rule(hasMark(passMark), setMark(0), back))
@@ -86,6 +87,17 @@ func crossing(c policy.Crossing, action phrase) []phrase {
 		return rules
 	}
 	return slices.Concat(towards(to), only(reply, towards(from)), only(underWay, towards(from)))
+}
+
+// before goes by the kernel's clock. It matches always for zero, or for a moment too late for 64 bits of nanoseconds.
+func before(t time.Time) phrase {
+	const timeNS, lastYear = 30, 2261 // NFT_META_TIME_NS, since Linux 5.4
+	if t.IsZero() || t.Year() > lastYear {
+		return nil
+	}
+	return append(meta(timeNS),
+		&expr.Byteorder{SourceRegister: 1, DestRegister: 1, Op: expr.ByteorderHton, Len: 8, Size: 8},
+		&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binaryutil.BigEndian.PutUint64(uint64(t.UnixNano()))})
 }
 
 func (s side) portIn(ports roster.PortRange) phrase {

@@ -98,7 +98,7 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: l.Roster.Principal(self).Routes, Since: f.Since, Learned: f.Learned,
-		Crossings: l.Crossings(func(rule *roster.Rule) bool { return !rule.Timed() }),
+		Crossings: l.Crossings(),
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {

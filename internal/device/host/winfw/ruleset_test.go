@@ -164,6 +164,13 @@ func TestTheFiltersKeepTheGuardsPromises(t *testing.T) {
 	}
 }
 
+// On Linux only a reply would pass. This layer shows neither ports nor flows, so it cannot tell one from a call.
+func TestKnownIssueAGatewayCarriesAnyoneIntoItsSubnet(t *testing.T) {
+	if !routes(wifi, eth0, "172.20.0.2", "10.0.0.9").passes(inForce(Filters(plans()["gateway"], laptop), Persistent, Dynamic)) {
+		t.Error("a stranger on another link is refused, so this is fixed")
+	}
+}
+
 func TestEveryFilterFitsItsLayerAndEveryBlockOutlastsTheDaemon(t *testing.T) {
 	for name, plan := range plans() {
 		for _, f := range Filters(plan, laptop) {
