@@ -200,13 +200,16 @@ type claim struct {
 	unsure bool
 	// notBefore gives the feed time to push what a neighbour has announced.
 	notBefore time.Duration
-	// delivered means that the peer's last answer made the log longer, and lapsed that it has left a pull unanswered since.
-	delivered, lapsed bool
+	// borneUntil is a while after the peer's last answer that made the log longer. lapsed means that it has left a pull unanswered.
+	borneUntil time.Duration
+	lapsed     bool
 }
 
 // believed reports whether the length that a peer claims is news that this device lacks. Any member can claim any length,
 // so it takes a voucher's word, or entries that bear it out. Either lapses if the peer will not show the rest.
-func (l *link) believed() bool { return l.member && (l.voucher || l.delivered) && !l.lapsed }
+func (l *link) believed(now time.Duration) bool {
+	return l.member && (l.voucher || now < l.borneUntil) && !l.lapsed
+}
 
 // claims is a quick test that ahead needs.
 func (c *claim) claims(mine uint64) bool {

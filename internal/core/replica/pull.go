@@ -283,7 +283,9 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	if r.drawn == l {
 		r.drawn = nil
 	}
-	l.unsure, l.delivered, l.lapsed = false, r.length() > held, false
+	if l.unsure, l.lapsed = false, false; r.length() > held {
+		l.borneUntil = r.now.Boot + abandon
+	}
 	malformed := r.note(l, m.Holds)
 	if useful && l.asked {
 		r.outrun(l, &m)

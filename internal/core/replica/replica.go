@@ -252,7 +252,7 @@ func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Heard = r.position()
 	for _, l := range r.links {
-		if l.believed() {
+		if l.believed(r.now.Boot) {
 			s.Heard = max(s.Heard, max(l.length, 1)-1)
 		}
 	}
