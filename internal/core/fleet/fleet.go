@@ -186,11 +186,9 @@ func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []by
 	case kindPong:
 		decoded(body, func(s timestamp) { n.ponged(sender, s) })
 	case kindWhere:
-		if n.arrived {
-			n.send(from, encode(kindArrived, n.timestamp()))
-		}
-	case kindArrived:
-		n.heardArrival(from)
+		n.sayWhere(from)
+	case kindArrived, kindUnmet:
+		n.heardWhere(from, body[0] == kindArrived)
 	case kindRenewal:
 		decoded(body, n.renewed)
 	}

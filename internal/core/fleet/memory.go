@@ -113,7 +113,7 @@ type Expectations struct {
 	StandIns []string `cbor:"2,keyasint,omitempty"`
 	// Standbys lists the sites whose standbys have spoken beside their gateways.
 	Standbys []string `cbor:"3,keyasint,omitempty"`
-	// Arrived is set if it is a spare that has met its site.
+	// Arrived is set if it is a gateway that has met its site.
 	Arrived bool `cbor:"4,keyasint,omitzero"`
 }
 

@@ -20,6 +20,7 @@ const (
 	kindWhere
 	kindArrived
 	kindRenewal
+	kindUnmet
 )
 
 const (

@@ -3,27 +3,22 @@ package fleet
 import (
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
-// A spare is a standby, or a voucher that has replaced another. It is often set up elsewhere and
-// driven out later, so it answers for its site only once it has met that site's computers on a LAN.
+// A gateway is often set up elsewhere and driven out later, so it answers for its site only once it has met that site's computers
+// on a LAN. The sixth release does not say. It is taken to have, unless it is a spare: a standby, or a voucher that has replaced another.
 
 const askSpareEvery = time.Second
 
 type spares struct {
-	// arrived is set once this device is a spare that has met its site.
+	// arrived is set once this device is a gateway that has met its site.
 	arrived bool
-	// arrivals holds the spares that have said so, and askedAt when each of the others was last asked.
+	// arrivals holds what gateways have said of that, and spareAskedAt when each was last asked.
 	arrivals     map[wire.Key]bool
 	spareAskedAt map[wire.Key]time.Duration
-}
-
-func isSpare(r *roster.Roster, heirs map[wire.Key]bool, m *roster.Member) bool {
-	return m.IsStandby() || heirs[m.Key] && r.Authority().IsVoucher(m.Key)
 }
 
 // noteArrival takes two computers, or the only one, since a single laptop may be visiting the bench.
@@ -32,21 +27,25 @@ func (n *Node) noteArrival(self *roster.Member, nearby []wire.Key) {
 		return
 	}
 	met := n.atHome(self, nearby)
-	if met > 0 && met >= min(2, n.computersOf(self.Networks[0])) {
-		n.arrived = isSpare(n.view.Roster, n.view.Roster.Heirs(), self)
-	}
+	n.arrived = met > 0 && met >= min(2, n.computersOf(self.Networks[0]))
 }
 
-// Away returns the spares among some members that are not known to be at their sites, and asks those. Poll it.
-func (n *Node) Away(now time.Duration, v *view.View, keys []wire.Key) ([]wire.Key, Effects) {
+// Away returns the gateways among some members that cannot be taken to be at their sites. It asks each that has not said that it is. Poll it.
+func (n *Node) Away(now time.Duration, v *view.View, keys []wire.Key) (away []wire.Key, _ Effects) {
 	n.begin(now, v)
 	heirs := v.Roster.Heirs()
-	away := lists.Filter(keys, func(key wire.Key) bool {
+	for _, key := range keys {
 		m, member := v.Member(key)
-		arrived := n.arrivals[key] || key == v.Self && n.arrived
-		return member && !arrived && isSpare(v.Roster, heirs, m)
-	})
-	for _, key := range away {
+		arrived, said := n.arrivals[key]
+		if key == v.Self {
+			arrived, said = n.arrived, true
+		}
+		if gateway := member && (m.IsStandby() || v.IsVoucher(key)); !gateway || arrived {
+			continue
+		}
+		if said || m.IsStandby() || heirs[key] {
+			away = append(away, key)
+		}
 		if at, asked := n.spareAskedAt[key]; key != v.Self && (!asked || now-at >= askSpareEvery) {
 			n.spareAskedAt[key] = now
 			n.send(key, encode(kindWhere, n.timestamp()))
@@ -55,8 +54,16 @@ func (n *Node) Away(now time.Duration, v *view.View, keys []wire.Key) ([]wire.Ke
 	return away, n.out
 }
 
-func (n *Node) heardArrival(from wire.Key) {
+func (n *Node) sayWhere(to wire.Key) {
+	kind := byte(kindUnmet)
+	if n.arrived {
+		kind = kindArrived
+	}
+	n.send(to, encode(kind, n.timestamp()))
+}
+
+func (n *Node) heardWhere(from wire.Key, arrived bool) {
 	if _, asked := n.spareAskedAt[from]; asked {
-		n.arrivals[from] = true
+		n.arrivals[from] = n.arrivals[from] || arrived
 	}
 }

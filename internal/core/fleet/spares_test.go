@@ -21,6 +21,7 @@ func TestASpareAnswersForItsSiteOnlyOnceItHasMetIt(t *testing.T) {
 	})
 	w.restart(spare)
 	w.gateways[3], w.byKey[spare.key] = spare, spare
+	w.gateways[1].around.Nearby = []wire.Key{w.laptops[2].key, w.laptops[3].key}
 	away := func() int {
 		w.run(longestRound)
 		keys := []wire.Key{w.gateways[1].key, spare.key}
@@ -37,6 +38,17 @@ func TestASpareAnswersForItsSiteOnlyOnceItHasMetIt(t *testing.T) {
 	spare.around.Nearby = nil // it is night
 	if w.reboot(spare, time.Second); away() != 0 {
 		t.Fatal("the spare has met its site, and is away")
+	}
+}
+
+func TestAnyVoucherThatHasNotMetItsSiteSaysSo(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4)
+	asker, keys := w.gateways[0], []wire.Key{w.gateways[3].key}
+	unasked, effects := asker.Away(w.now, w.viewOf(asker), keys)
+	w.carry(asker, effects)
+	if away, _ := asker.Away(w.now, w.viewOf(asker), keys); len(unasked) != 0 || len(away) != 1 {
+		t.Errorf("%d are away before it answers, and %d after", len(unasked), len(away))
 	}
 }
 

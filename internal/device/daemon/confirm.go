@@ -106,14 +106,33 @@ func (v vicinity) gateways() witnesses {
 	return anyOf(lists.Filter(near, gateway), lists.Filter(fellows, gateway), near, lists.Among(v.linked, fellows), fellows, v.others(v.linked))
 }
 
-// elsewhere prefers vouchers, which are always on. A mesh of one site has only its gateways.
+// elsewhere prefers vouchers, which are always on. A mesh that seems to be one site has only its gateways.
 func (v vicinity) elsewhere() witnesses {
 	abroad := v.daemons(func(m *roster.Member) bool { return m.Networks[0] != v.home() })
-	if len(abroad) == 0 {
-		return v.gateways()
+	vouchers := v.others(v.Roster.Authority().Vouchers)
+	far := lists.Without(vouchers, v.nearby)
+	foreign := lists.Among(far, abroad)
+	gatewayIsHere := len(far) < len(vouchers) || v.IsVoucher(v.Self)
+	switch strangers := lists.Without(abroad, v.nearby); {
+	case len(foreign) > 0 && gatewayIsHere:
+		return anyOf(foreign)
+	case len(foreign) > 0: // one of them may be this site's gateway, on another subnet
+		own := lists.Without(far, foreign)
+		return twoOf(slices.Concat(foreign, own[:min(len(own), 1)]))
+	case len(far) > 0 && gatewayIsHere: // several sites share one network
+		return anyOf(far)
+	case len(far) > 1:
+		return twoOf(far)
+	case len(abroad) > 0:
+		return anyOf(lists.Among(v.linked, strangers), strangers)
 	}
-	far := lists.Without(abroad, v.nearby)
-	return anyOf(lists.Filter(far, v.IsVoucher), lists.Among(v.linked, far), far)
+	return v.gateways()
+}
+
+func twoOf(keys []wire.Key) witnesses {
+	w := anyOf(keys)
+	w.needs = min(2, len(w.keys))
+	return w
 }
 
 // Confirm implements api.Service.

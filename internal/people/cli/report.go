@@ -67,7 +67,7 @@ func reportAdvice(ctx context.Context, others api.Confirmer, f api.Filed, runnin
 	if sent, _ := others.Confirm(ctx, api.News{At: api.Elsewhere, Report: f.Report.Hash}); !sent { // a failure is silence
 		return "WARNING: no device at another site has confirmed the report yet. This one goes on sending it. Phone an admin."
 	}
-	return "It is on its way to the admins. Phone one as well if you hear nothing soon."
+	return "It is on its way to the admins. Phone one as well if you hear nothing soon, or if this site's internet is down."
 }
 
 func (a *app) printReports(open []api.Report) {

@@ -206,7 +206,7 @@ func (p page) confirm(ctx context.Context, c claim) (v verdict, _ error) {
 		return say("good", "Done", "This computer has cut off "+c.Devices+", and the site has confirmed that it has the removal."), nil
 	case confirmed:
 		return say("good", "You have reported "+c.Devices, "The report is on its way to the admins. "+until,
-			"Phone an admin as well if you hear nothing soon, or if the device turns up."), nil
+			"Phone an admin as well if you hear nothing soon, if the internet is down, or if the device turns up."), nil
 	case removal:
 		v = say("warn", "Not finished", "This computer has cut off "+c.Devices+", but the rest of the site has not confirmed that.",
 			"Leave this computer on, and check its network cable or Wi-Fi. If this does not change to Done in a minute, paste the message at another computer, and tell the sender.")
