@@ -63,6 +63,6 @@ At first only a dialler that went through `HTTPS_PROXY` had the window and the s
 
 Three things go with that choice:
 
-- Until the second connection is open, or if it is refused, the first has at most 64 KiB on its way. Before, it had 2 s of the old rate.
+- Until the second connection is open, or if it is refused, the first has at most 32 KiB on its way. Before, it had 2 s of the old rate. I first chose 64 KiB, which left an order 11 to 16 s behind [a flood](bugs/relayed-messages-passed-the-window.md) at 64 kbit/s.
 - A second connection gives its place up once it has joined, so a hub still takes 2,048 callers.
 - An ack for every 6 KiB would be thousands a second on a fast link. So a second connection sends at most 256 for each window.

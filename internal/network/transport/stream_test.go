@@ -58,7 +58,7 @@ func TestAStreamIsSharedAmongThoseRelayedOverIt(t *testing.T) {
 			}
 		})
 	}
-	if queued := s.lanes[packet.DataLane].cost; light != 5 || queued > laneRoom {
+	if queued := s.lanes[packet.DataLane].windowed.cost; light != 5 || queued > laneRoom {
 		t.Errorf("%d of the light sender's 5 packets left in four writes, and %d bytes wait", light, queued)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 )
 
@@ -44,6 +45,7 @@ func openProxiedLink(t *testing.T, kbit int, delay time.Duration, upload bool) p
 	sender, receiver := &stream{window: newWindow()}, &stream{window: newWindow()}
 	sender.owner.Store(new(stream)) // they are the ends of a bulk connection
 	receiver.owner.Store(new(stream))
+	sender.end = func() { t.Fatal("the connection is clogged") }
 	map[bool]*stream{true: sender, false: receiver}[upload].openWindow()
 	way := func(from, to *stream) *proxiedWay {
 		return &proxiedWay{from: from, to: to, perTick: perTick(kbit), inFlight: make([][]byte, delay/proxyTick)}
@@ -122,5 +124,27 @@ func TestACallerThatSendsNoAckGetsNoneAndHasNoWindow(t *testing.T) {
 	}
 	if want := 1000 * 1000; written != want {
 		t.Errorf("it got %d bytes, and not %d", written, want)
+	}
+}
+
+func TestAnOrderDoesNotWaitBehindMessagesThatAreRelayed(t *testing.T) {
+	t.Parallel()
+	for lane := range packet.DataLane {
+		synctest.Test(t, func(t *testing.T) {
+			l := openProxiedLink(t, 128, 50*time.Millisecond, false)
+			relayed := packet.Packet{Type: packet.Sealed, Relays: []packet.Header{{Kind: packet.Forwarded, Key: wire.Key{1}}}, Body: sealedBy(Regular{}, lane, 1000, 0)}
+			data := relayed.Append(nil, packet.Pair{})
+			if packet.LaneOf(data) != lane {
+				t.Fatalf("the packet is not in lane %d", lane)
+			}
+			for range 1000 {
+				l.there.from.send(slices.Repeat([][]byte{data}, video))
+				l.pass(proxyTick, 0)
+			}
+			l.sendOrder()
+			if _, heard := l.pass(5*time.Second, 0); !heard {
+				t.Errorf("the order waits behind lane %d", lane)
+			}
+		})
 	}
 }
