@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model) of hubs and links.
 - **How it showed.** A clinic on 256 kbit/s was dark for 100 s, while 9,000 members were removed. Once back, it took 35 to 53 s to bar them, and about 3 MB crossed its uplink.
 - **Cause.** A hub packed a list, and had a site take turns for it, only for a minute after its entry. Later the gateway and the borders each pulled the whole entry at once.
-- **Fix.** What a peer is sent follows from the length of its log, and not from the time. `chain.LargeRemovals` finds the large removals that it lacks in the last 8,192 entries. The hub sends those orders first, packs their lists, and says that they are bulky, so that the site takes turns.
+- **Fix.** What a peer is sent follows from the length of its log, and not from the time. `chain.MissedRemovals` finds the large removals that it lacks in the last 8,192 entries. The hub sends those orders first, packs their lists, and says that they are bulky, so that the site takes turns.
 - **The same mistake elsewhere.** Four more things sent a list whole, and each is mended:
   - A device over 32 entries behind got no order, only a checkpoint.
   - A hub that had restarted packed nothing for a peer that was behind, in case that was release 66a9f5b0.

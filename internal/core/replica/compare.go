@@ -170,9 +170,10 @@ func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
 	if kept, is := h.repairs[id]; is {
 		return kept
 	}
-	logged := r.ordersMissedBy(s.Length)
+	asksForLists := s.Reply && !among(s.Items, abridgedItem)
+	logged := r.ordersMissedBy(s.Length, asksForLists)
 	for _, b := range r.urgentBeyond(s.Items, logged) {
-		if !s.Reply || among(s.Items, abridgedItem) { // it will ask for any list that it lacks
+		if !asksForLists { // it will ask for any list that it lacks
 			b = abridge(b)
 		}
 		b = abridgeFor(b, s.Items)

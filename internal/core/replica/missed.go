@@ -13,7 +13,7 @@ import (
 // bulkyKeys is the most removed keys that all of a site's borders may fetch at once. Four whole copies take 4 s at 256 kbit/s.
 const bulkyKeys = 1024
 
-func isBulky(removals []chain.LargeRemoval) bool {
+func isBulky(removals []chain.LoggedRemoval) bool {
 	keys := 0
 	for _, large := range removals {
 		keys += len(large.Order.Keys)
@@ -22,11 +22,11 @@ func isBulky(removals []chain.LargeRemoval) bool {
 }
 
 // missedBy returns the large removals that a log of some length lacks. A device with no log needs no order.
-func (r *Replica) missedBy(length uint64) []chain.LargeRemoval {
+func (r *Replica) missedBy(length uint64) []chain.LoggedRemoval {
 	if length == 0 {
 		return nil
 	}
-	return r.large.From(r.ledger, length)
+	return r.missed.Large(r.ledger, length)
 }
 
 // noteMissed follows a peer's word on the length of its log, and makes ready to pack what it lacks. l may be nil.
@@ -53,13 +53,23 @@ func (r *Replica) mayLackList(l *link) bool {
 }
 
 // ordersMissedBy returns those of the newest entries that a log of some length lacks, and of any older large removals.
-func (r *Replica) ordersMissedBy(length uint64) []chain.Order {
+// A checkpoint that brings a bulky removal is slow to bring the others too, so their orders go as well. They come over
+// every one of a site's links, and so are few, unless it is the peer's turn to fetch.
+func (r *Replica) ordersMissedBy(length uint64, itsTurn bool) []chain.Order {
 	if length == 0 || length >= r.length() {
 		return nil
 	}
+	older := r.missedBy(length)
+	if isBulky(older) {
+		small := r.missed.Small(r.ledger, length)
+		if !itsTurn {
+			small = small[max(0, len(small)-maxOutcomes):]
+		}
+		older = slices.Concat(older, small)
+	}
 	orders := r.ledger.LoggedOrders(length)
-	older := lists.Map(r.missedBy(length), func(large chain.LargeRemoval) chain.Order { return large.Order })
-	return append(orders, slices.DeleteFunc(older, func(old chain.Order) bool {
-		return slices.ContainsFunc(orders, func(o chain.Order) bool { return slices.Equal(o.Keys, old.Keys) })
-	})...)
+	older = lists.Filter(older, func(old chain.LoggedRemoval) bool {
+		return !slices.ContainsFunc(orders, func(o chain.Order) bool { return slices.Equal(o.Keys, old.Order.Keys) })
+	})
+	return append(orders, lists.Map(older, func(old chain.LoggedRemoval) chain.Order { return old.Order })...)
 }

@@ -26,6 +26,12 @@ func (m *mesh) darkSite() (site, hubs []*device) {
 	}
 	m.link(site[0], site[1:]...)
 	m.link(hubs[0], hubs[1:]...)
+	m.tamper = func(from, to *device, body []byte) []byte {
+		if slices.Contains(site, from) != slices.Contains(site, to) {
+			return nil
+		}
+		return body
+	}
 	return site, hubs
 }
 
@@ -39,12 +45,6 @@ func TestAnOldLargeRemovalCrossesAnUplinkOnceAndPacked(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t, 4, 601)
 			site, hubs := m.darkSite()
-			m.tamper = func(from, to *device, body []byte) []byte {
-				if slices.Contains(site, from) != slices.Contains(site, to) {
-					return nil
-				}
-				return body
-			}
 			keys, _ := m.leavers(4, 601)
 			most := len(keys) * len(wire.Key{}) * 2 / 3
 			if c.unheardOf {
@@ -88,5 +88,33 @@ func TestAnOldLargeRemovalCrossesAnUplinkOnceAndPacked(t *testing.T) {
 			}
 			m.await("the site catches up", time.Minute, every((*device).atHead, site...))
 		})
+	}
+}
+
+// No piece of the checkpoint comes, as if the uplink were far too thin for it.
+func TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval(t *testing.T) {
+	for _, thefts := range []int{1, 40} {
+		m := newMesh(t, 4, 601)
+		site, hubs := m.darkSite()
+		keys, _ := m.leavers(4, 601)
+		m.decide(hubs[0], keys)
+		for i := range thefts {
+			keys = append(keys, m.org.Key(laptop(2, 1+i)))
+			m.decide(hubs[0], keys[len(keys)-1:])
+		}
+		for i := range 40 {
+			hubs[0].take(records(m.org.Append(m.org.Add(newcomer(fmt.Sprint("later-", i))))))
+		}
+		m.run(3*time.Minute, nil)
+		m.tamper = func(_, _ *device, body []byte) []byte {
+			if kindOf(body).Unpacked() == replica.KindAnswer {
+				return nil
+			}
+			return body
+		}
+		for i, d := range site {
+			m.link(d, hubs[i])
+		}
+		m.await("the site bars every key", 10*time.Second, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
 	}
 }

@@ -26,8 +26,8 @@ const (
 
 type packing struct {
 	// gone holds the lists of the entries that were lately accepted or asked for. Their keys are still members at the devices that lack those entries.
-	gone  []goneList
-	large chain.LargeRemovals
+	gone   []goneList
+	missed chain.MissedRemovals
 }
 
 // A goneList holds the members that one entry removed, in order.
