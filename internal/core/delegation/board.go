@@ -32,6 +32,11 @@ type Request struct {
 	Tally  chain.Tally    `cbor:"2,keyasint"`
 }
 
+// InForce reports whether the request is a plain removal whose devices are all cut off. It then takes none of the Quota.
+func (r Request) InForce(l *chain.Ledger) bool {
+	return r.Change.OnlyAsksToRemove() && lists.Every(r.Change.Remove, l.Barred)
+}
+
 // CheckSize refuses a change that is too long to be requested.
 func CheckSize(c *roster.Change) error {
 	if len(wire.Encode(c)) > MaxBytes {
@@ -122,8 +127,7 @@ func (b *Board) admit(in Request) error {
 	b.taken = lists.Filter(b.taken, r.Unspent)
 	own := func(p *posting) bool {
 		alike := p.Change.OnlyAsksToRemove() == c.OnlyAsksToRemove()
-		inForce := p.Change.OnlyAsksToRemove() && lists.Every(p.Change.Remove, b.host.Ledger().Barred)
-		return alike && p.Change.Warrant.Key == c.Warrant.Key && !inForce && b.stands(p)
+		return alike && p.Change.Warrant.Key == c.Warrant.Key && !p.InForce(b.host.Ledger()) && b.stands(p)
 	}
 	if slices.ContainsFunc(b.taken, c.Uses().Overlaps) {
 		return fmt.Errorf("%w: an earlier request has taken the same uses", wire.ErrReplayed)

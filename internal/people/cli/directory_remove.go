@@ -206,18 +206,22 @@ func (y *staffSync) ask(ctx context.Context, keys []wire.Key) ([]delegation.Requ
 	return append(first, second...), cmp.Or(later, err)
 }
 
-// awaitRoom waits for the log to close one of the delegate's requests, if it has as many as it may. One more would spend its uses in vain.
+// awaitRoom waits for one of the delegate's removals to come into force, if it has as many open as it may. One more would spend its uses in vain.
 func (y *staffSync) awaitRoom(ctx context.Context) error {
+	counts := func(r delegation.Request) bool { return y.ownRemoval(r) && !r.InForce(y.ledger) }
 	for deadline := time.Now().Add(agentPatience); time.Now().Before(deadline); {
 		requests, err := y.svc.Requests(ctx)
-		if err != nil || len(lists.Filter(requests.Open, y.ownRemoval)) < delegation.Quota {
+		if err != nil || len(lists.Filter(requests.Open, counts)) < delegation.Quota {
 			return err
 		}
 		if err := wait.For(ctx, arrivalPoll); err != nil {
 			return err
 		}
+		if err := y.load(ctx); err != nil {
+			return err
+		}
 	}
-	return fmt.Errorf("%d earlier requests wait to be logged; see 'qmesh pending'", delegation.Quota)
+	return fmt.Errorf("%d earlier requests wait for the agents; see 'qmesh pending'", delegation.Quota)
 }
 
 func (y *staffSync) ownRemoval(r delegation.Request) bool {
@@ -226,7 +230,7 @@ func (y *staffSync) ownRemoval(r delegation.Request) bool {
 
 // awaitAgents waits until some requests are in force here. It does not wait for the log.
 func (y *staffSync) awaitAgents(ctx context.Context, made []delegation.Request) (answered bool, err error) {
-	inForce := func(r delegation.Request) bool { return lists.Every(r.Change.Remove, y.ledger.Barred) }
+	inForce := func(r delegation.Request) bool { return r.InForce(y.ledger) }
 	var seen wire.Hash
 	for deadline := time.Now().Add(agentPatience); !lists.Every(made, inForce); {
 		if time.Now().After(deadline) {
