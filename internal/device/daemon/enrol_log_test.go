@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/enrol"
 )
 
@@ -35,5 +36,20 @@ func TestEachAdditionByCodeIsReadOnce(t *testing.T) {
 	}
 	if len(reader.gaps) > 0 {
 		t.Errorf("%v are left", reader.gaps)
+	}
+}
+
+func TestACancelledAdditionHasUsedNoCode(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Admins: 1, Devices: chaintest.Clinics(1, 1)})
+	add := func(name string, ticket byte) roster.Change {
+		c := org.Add(chaintest.Device{Name: name, Networks: []string{"clinic-1"}})
+		c.Add[0] = c.Add[0].Under(enrol.Ticket{ticket})
+		return c
+	}
+	mistake := add("mistake", 1)
+	record := org.Append(mistake, add("pc", 2), roster.Cancel(mistake.Base, mistake.ID()))
+	uses := new(codeReader).read(positions{1, 2}, func(uint64) (chain.Record, bool) { return record, true })
+	if len(uses) != 1 || uses[0].Key != org.Key("pc") {
+		t.Errorf("it read %v", uses)
 	}
 }
