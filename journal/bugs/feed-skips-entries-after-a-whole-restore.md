@@ -6,7 +6,7 @@
 
 **Cause.** A position alone does not name an entry. The follower checked a hash only if the same process had printed it.
 
-**Fix.** `--after` takes the stored hash. Without one, the follower fails if it sees a newly signed entry land below its start.
+**Fix.** `--after` takes the stored hash. With or without one, the follower also fails if it sees a newly signed entry land below its start.
 
 **Cost.** One more small query at each turn. A feed that is resumed with no hash, after the new log has passed its position, still cannot tell. One that starts beyond the head on purpose now fails.
 

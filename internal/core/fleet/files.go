@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +42,16 @@ func (n *Node) tellErrands() {
 		return
 	}
 	n.tellings, n.toldAt = n.tellings+1, n.now
+	latest := map[string]Errand{} // a LAN may hold several networks
 	for _, e := range n.running {
+		if m, member := n.view.Roster.Member(e.For); member {
+			if earlier, seen := latest[m.Networks[0]]; !seen || e.Began > earlier.Began {
+				latest[m.Networks[0]] = e
+			}
+		}
+	}
+	for _, network := range slices.Sorted(maps.Keys(latest)) {
+		e := latest[network]
 		r := renewal{For: e.For, Age: n.now - e.Began}
 		n.renewed(r)
 		for _, key := range n.authority().Vouchers {

@@ -154,11 +154,15 @@ func (k *Keeper) Procuring() bool {
 	return e != nil && e.retry.Tries() <= tries && k.holder.failures() < tries
 }
 
-// Errands returns when this device last took a petition from each petitioner. No lease from it outlasts that by more than its length.
+// Errands returns when this device last took a petition that names each device. No lease from it outlasts that by more than its length.
 func (k *Keeper) Errands() map[wire.Key]time.Duration {
 	began := map[wire.Key]time.Duration{}
-	for _, e := range slices.Concat(k.courier.done, k.courier.unfinished()) { // of two, the unfinished is the later
-		began[e.petition[0].Device] = e.began
+	for _, e := range slices.Concat(k.courier.done, k.courier.unfinished()) {
+		for _, t := range e.petition {
+			if earlier, seen := began[t.Device]; !seen || e.began > earlier {
+				began[t.Device] = e.began
+			}
+		}
 	}
 	return began
 }

@@ -38,6 +38,9 @@ func TestAFileRenewsAWholeSite(t *testing.T) {
 		w.Run(cutFor)
 		stolen, asked := w.remove(), w.Now
 		renewal := w.errandFor(t, gateway, courier)
+		if named := courier.keeper.Errands(); len(named) != 3 {
+			t.Errorf("the courier's errands name %d of the site's 3 devices", len(named))
+		}
 
 		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrUnderSigned) {
 			t.Errorf("without the order that the grants name: %v", err)

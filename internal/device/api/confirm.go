@@ -21,8 +21,10 @@ const (
 // News is something that this device holds, and the circle that should hold it too.
 // With neither a Report nor Barred keys, it is all of the device's withdrawals.
 type News struct {
-	At     Circle     `json:"at"`
-	Report wire.Hash  `json:"report,omitzero"`
+	At     Circle    `json:"at"`
+	Report wire.Hash `json:"report,omitzero"`
+	// Closed asks that the Report be open no longer, in place of held.
+	Closed bool       `json:"closed,omitempty"`
 	Barred []wire.Key `json:"barred,omitempty"`
 }
 

@@ -148,7 +148,7 @@ func (d *Daemon) Confirm(ctx context.Context, n api.News) (bool, error) {
 	case d.mesh == nil || len(w.keys) < w.needs:
 		return false, nil
 	case n.Report != wire.Hash{}:
-		return d.reportChecks.ask(ctx, n.Report, w), nil
+		return d.reportChecks.ask(ctx, reportState{n.Report, n.Closed}, w), nil
 	}
 	call := (*replica.Replica).Aware
 	if !v.Roster.Has(v.Self) {

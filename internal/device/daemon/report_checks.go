@@ -12,8 +12,22 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// A question is its first byte and a report's id, and so is the answer of a device that holds that report. Earlier releases ignore both.
+// A question is its first byte and a reportState, and so is the answer of a device at which that is true. Earlier releases ignore both.
 const hasReportByte, heldReportByte = 80, 81
+
+// A reportState says of a report that it has arrived or, with closed, that it is not open.
+type reportState struct {
+	id     wire.Hash
+	closed bool
+}
+
+func (s reportState) datagram(first byte) []byte {
+	body := append([]byte{first}, s.id[:]...)
+	if s.closed {
+		return append(body, 1)
+	}
+	return body
+}
 
 const (
 	// A device answers reportAnswers questions a second.
@@ -24,7 +38,7 @@ const (
 // reportChecks asks other devices whether a report has reached them, and answers them in turn.
 type reportChecks struct {
 	send      func(to wire.Key, body []byte)
-	holds     func(asker wire.Key, report wire.Hash) bool
+	holds     func(asker wire.Key, report reportState) bool
 	answering *rate.Limiter
 
 	mu   sync.Mutex
@@ -33,7 +47,7 @@ type reportChecks struct {
 
 // A reportCheck is one call of ask.
 type reportCheck struct {
-	report wire.Hash
+	report reportState
 	// silent holds the witnesses that have yet to answer, and lacks counts the answers that are still needed.
 	silent []wire.Key
 	lacks  int
@@ -41,7 +55,7 @@ type reportCheck struct {
 }
 
 // ask reports whether enough witnesses say in time that they hold a report.
-func (c *reportChecks) ask(ctx context.Context, report wire.Hash, w witnesses) bool {
+func (c *reportChecks) ask(ctx context.Context, report reportState, w witnesses) bool {
 	ctx, stop := context.WithTimeout(ctx, answerPatience)
 	defer stop()
 	check := &reportCheck{report, slices.Clone(w.keys), w.needs, stop}
@@ -50,7 +64,7 @@ func (c *reportChecks) ask(ctx context.Context, report wire.Hash, w witnesses) b
 	c.mu.Unlock()
 	for err := ctx.Err(); err == nil; err = wait.For(ctx, askAgainAfter) {
 		for _, key := range w.keys {
-			c.send(key, append([]byte{hasReportByte}, report[:]...))
+			c.send(key, report.datagram(hasReportByte))
 		}
 	}
 	c.mu.Lock()
@@ -61,10 +75,11 @@ func (c *reportChecks) ask(ctx context.Context, report wire.Hash, w witnesses) b
 
 // receive takes a question or an answer. It runs on the port's reader, so it never waits for the replica.
 func (c *reportChecks) receive(from wire.Key, body []byte) (taken bool) {
-	if len(body) != 1+len(wire.Hash{}) {
+	const plain = 1 + len(wire.Hash{})
+	if len(body) != plain && len(body) != plain+1 {
 		return false
 	}
-	switch report := wire.Hash(body[1:]); body[0] {
+	switch report := (reportState{wire.Hash(body[1:]), len(body) > plain}); body[0] {
 	case hasReportByte:
 		if c.answering.Allow() {
 			go c.answer(from, report)
@@ -77,13 +92,13 @@ func (c *reportChecks) receive(from wire.Key, body []byte) (taken bool) {
 	return true
 }
 
-func (c *reportChecks) answer(to wire.Key, report wire.Hash) {
+func (c *reportChecks) answer(to wire.Key, report reportState) {
 	if c.holds(to, report) {
-		c.send(to, append([]byte{heldReportByte}, report[:]...))
+		c.send(to, report.datagram(heldReportByte))
 	}
 }
 
-func (c *reportChecks) heard(from wire.Key, report wire.Hash) {
+func (c *reportChecks) heard(from wire.Key, report reportState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, check := range c.open {

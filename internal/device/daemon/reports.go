@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"qmesh/internal/base/clock"
@@ -123,10 +124,15 @@ func (d *Daemon) Reports(context.Context) ([]api.Report, error) {
 }
 
 // holdsReport tells only a member.
-func (d *Daemon) holdsReport(asker wire.Key, id wire.Hash) (held bool) {
+func (d *Daemon) holdsReport(asker wire.Key, report reportState) (held bool) {
 	if _, member := d.View().Member(asker); member {
 		d.step(func(r *replica.Replica, now clock.Time) {
-			_ = r.Reports(now, func(b *reports.Book) error { held = b.Holds(id); return nil }) // with no book it holds none
+			_ = r.Reports(now, func(b *reports.Book) error { // with no book it cannot say
+				if held = b.Holds(report.id); report.closed {
+					held = !slices.ContainsFunc(b.Waiting(), func(open reports.Report) bool { return open.Claim.ID() == report.id })
+				}
+				return nil
+			})
 		})
 	}
 	return held

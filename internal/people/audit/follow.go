@@ -73,7 +73,7 @@ func Follow(ctx context.Context, s Source, q api.LogQuery, after wire.Hash, each
 			if err := each(e); err != nil {
 				return err
 			}
-			q.From, at.after = q.From+1, e.Hash
+			q.From, at = q.From+1, bookmark{after: e.Hash, made: time.Now()}
 		}
 		if wasAway = isAway; len(entries) < followPage {
 			_ = next() // the loop sees its end
@@ -111,9 +111,10 @@ func (b *bookmark) continuation(ctx context.Context, s Source, q api.LogQuery) (
 	switch e, hashed := held[0], b.after != (wire.Hash{}); {
 	case hashed && e.Position == last && e.Hash != b.after:
 		return nil, fmt.Errorf("%w: this device now holds another log, which differs at entry %d or before", wire.ErrForeign, last)
+	case hashed && e.Position == last:
 	case hashed && e.Position > last:
 		return nil, fmt.Errorf("%w: it lacks entry %d; follow the log at a voucher", ErrGap, last)
-	case !hashed && b.behind && e.Position <= last && e.Time.After(b.made):
+	case b.behind && e.Position <= last && e.Time.After(b.made):
 		return nil, fmt.Errorf("%w: entry %d was signed just now, so the log was restored or never reached %d; read it again from an earlier position", wire.ErrForeign, e.Position, last)
 	}
 	return entries, nil

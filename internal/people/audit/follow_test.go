@@ -112,10 +112,11 @@ func TestAResumedFollowerFailsIfItsEntriesWereReplaced(t *testing.T) {
 		after  wire.Hash
 		want   error
 	}{
-		"the old entries come back": {before, wire.Hash{}, wentOn},
-		"new ones are signed":       {since, wire.Hash{}, wire.ErrForeign},
-		"the hash fits":             {since, wire.Hash{1, 5}, wentOn},
-		"the hash is another's":     {before, wire.Hash{2, 5}, wire.ErrForeign},
+		"the old entries come back":  {before, wire.Hash{}, wentOn},
+		"new ones are signed":        {since, wire.Hash{}, wire.ErrForeign},
+		"the hash fits":              {before, wire.Hash{1, 5}, wentOn},
+		"new ones come below a hash": {since, wire.Hash{1, 5}, wire.ErrForeign},
+		"the hash is another's":      {before, wire.Hash{2, 5}, wire.ErrForeign},
 	} {
 		err := Follow(t.Context(), &restoredLog{signed: c.signed}, api.LogQuery{From: 6}, c.after, func(api.Entry) error { return wentOn }, func(error) {})
 		if !errors.Is(err, c.want) {

@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/outcome"
 )
 
 // findReports returns the open reports that some ids name, and the other ids.
@@ -41,6 +42,7 @@ func (s *sitting) dismiss(ctx context.Context, open []api.Report) error {
 		if err != nil {
 			return err
 		}
+		s.track(outcome.Subject{ID: r.Hash, From: s.began + 1, Rejected: true, Report: true})
 		s.notef("Dismissed report %s, on %s.", r.ID, r.Device)
 		if left := account.Now(s.view.Ledger, r.Key).StillSigned(); left != "" {
 			s.notef("But %s.", left)

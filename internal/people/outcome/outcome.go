@@ -29,6 +29,8 @@ type Subject struct {
 	// From is the first position at which the log can hold it.
 	From     uint64
 	Rejected bool
+	// Report means that it is a report, which the command has dismissed.
+	Report bool
 }
 
 // A Stage is how far one change has come.
@@ -66,6 +68,7 @@ type Change struct {
 
 	// removed holds the keys that it cuts off.
 	removed []wire.Key
+	report  bool
 }
 
 // A State sums a command up.
@@ -112,7 +115,7 @@ func Confirm(ctx context.Context, others api.Confirmer, r Report) map[wire.Hash]
 	for _, dropped := range []bool{false, true} {
 		news, stages := api.News{At: api.AtVouchers}, map[wire.Hash]Stage{}
 		for _, c := range r.Changes {
-			if c.Stage != Unconfirmed || dropped != (c.Here == Dropped) {
+			if c.Stage != Unconfirmed || c.report || dropped != (c.Here == Dropped) {
 				continue
 			}
 			if stages[c.Hash] = c.Here; !dropped {
@@ -125,6 +128,15 @@ func Confirm(ctx context.Context, others api.Confirmer, r Report) map[wire.Hash]
 		if yes, _ := others.Confirm(ctx, news); yes {
 			maps.Copy(confirmed, stages)
 		}
+	}
+	for _, c := range r.Changes {
+		if c.Stage != Unconfirmed || !c.report {
+			continue
+		}
+		if yes, _ := others.Confirm(ctx, api.News{At: api.AtVouchers, Report: c.Hash, Closed: true}); !yes {
+			break // and so would the next be, seconds later
+		}
+		confirmed[c.Hash] = c.Here
 	}
 	return confirmed
 }
@@ -176,7 +188,10 @@ func (f Facts) needsWord(s Subject, c Change) bool {
 
 // progress goes by this device alone. Listed returns what waits there for every admin.
 func (f Facts) progress(s Subject, listed func() []signer.Item) Change {
-	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove}
+	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove, report: s.Report}
+	if s.Report {
+		return c
+	}
 	for _, e := range f.Entries {
 		if i := slices.IndexFunc(e.Changes, func(logged api.Change) bool { return logged.ID == s.ID }); i >= 0 {
 			c.removed = lists.Map(e.Changes[i].Removals, func(r account.Removal) wire.Key { return r.Key })
