@@ -24,6 +24,7 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	box, _ := routedBox(t, gateway, "box")
 	box.Echo(allowed)
 	box.Echo(other)
+	box.Echo("192.168.1.9:41820")
 	gateway.Plug(office, "192.168.2.1/24").Shell("nft 'table ip nat { chain pre { type nat hook prerouting priority -100; tcp dport 8007 dnat to " + allowed + "; }; }'")
 	pc := ns.NewHost(t, "pc").Plug(office, "192.168.2.9/24")
 	pc.Shell("ip route add default via 192.168.2.1")
@@ -42,6 +43,7 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 		}
 		rig.MustNotEcho(t, outside, "udp", allowed)
 		rig.MustEcho(t, outside, "tcp", "10.0.0.1:8007", 100)
+		rig.MustEcho(t, outside, "tcp", "192.168.1.9:41820", 100)
 	}
 
 	change("route", "add", "gateway", "192.168.1.0/24")
@@ -53,8 +55,15 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	rig.MustNotEcho(t, pc, "tcp", allowed)
 	rig.MustNotEcho(t, box, "tcp", atPC)
 
-	const rule = "192.168.2.9 -> 192.168.1.0/24 tcp/7"
-	change("rules", "add", "clinic", rule)
+	const rule = "192.168.2.9 -> 192.168.1.0/24 tcp/5-7,22,24-30"
+	many, ports := []string{"rules", "add", "clinic", rule}, "2000"
+	for i := 1; i < 64; i++ {
+		ports += fmt.Sprint(",", 2000+2*i)
+	}
+	for i := range 200 {
+		many = append(many, fmt.Sprintf("192.168.2.%d -> 192.168.1.60 tcp/%s", 10+i, ports))
+	}
+	change(many...)
 	open, err := pc.Dial("tcp", allowed, 5*time.Second)
 	if err != nil {
 		t.Fatal(err)
@@ -86,4 +95,24 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	time.Sleep(time.Until(end.Add(5 * time.Second)))
 	rig.MustNotEcho(t, pc, "udp", other)
 	rig.MustEcho(t, pc, "udp", allowed, 100)
+}
+
+func TestAGatewayThatHasLostTrackOfAConnectionStillCarriesItsAnswers(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	server := m.NewHost("server")
+	server.Shell("ip route add 192.168.1.0/24 via 10.0.0.1")
+	box, _ := routedBox(t, m.Gateway, "box")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Gateway.Status()
+	ends := rig.SilentPair(t, box, server, "10.0.0.2")
+	m.Gateway.Shell("nft 'table ip raw { chain pre { type filter hook prerouting priority -300; ip saddr 10.0.0.2 notrack; }; }'")
+	if _, err := ends[1].Write([]byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	_ = ends[0].SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := ends[0].Read(make([]byte, 1)); err != nil {
+		t.Error(err)
+	}
 }

@@ -47,8 +47,11 @@ func whereabouts(mux *transport.Mux, key wire.Key) guard.Whereabouts {
 	if way := mux.Route(key); way.Kind == route.LAN {
 		w.Answers = way.Addr.Addr()
 	}
-	_, own := mux.AddressesOf(key)
-	w.Recorded = lists.Map(own, netip.AddrPort.Addr)
+	announced, own := mux.AddressesOf(key)
+	w.Recorded, w.Endpoints = lists.Map(own, netip.AddrPort.Addr), announced
+	if len(own) > 0 {
+		w.Port = own[0].Port()
+	}
 	return w
 }
 

@@ -17,6 +17,9 @@ type Whereabouts struct {
 	// Recorded is what its signed record says, which may be old. Beaconed is recent, but anyone on the LAN can choose it.
 	Recorded []netip.Addr
 	Beaconed netip.Addr
+	// Port is the one that it listens on, and Endpoints are those that it announces.
+	Port      uint16
+	Endpoints []string
 }
 
 // on returns the address that a member can be trusted to have on a LAN, if any. Whoever has that address is given answers in the clear.

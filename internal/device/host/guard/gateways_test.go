@@ -21,7 +21,7 @@ func TestAnswersFollowAGatewayToItsNewAddress(t *testing.T) {
 		want   netip.Addr
 		sought bool
 	}{
-		"it answers there, and its record is old": {former, Whereabouts{present, []netip.Addr{former}, present}, present, false},
+		"it answers there, and its record is old": {former, Whereabouts{Answers: present, Recorded: []netip.Addr{former}, Beaconed: present}, present, false},
 		"its route has been idle since":           {present, Whereabouts{Recorded: []netip.Addr{former}, Beaconed: present}, present, false},
 		"only a beacon says so":                   {former, Whereabouts{Recorded: []netip.Addr{former}, Beaconed: present}, former, true},
 		"its record says so":                      {former, Whereabouts{Recorded: []netip.Addr{present}}, present, false},

@@ -231,6 +231,7 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.Locate, g.cfg.Seek)
 	s.Callers = callers(s.Callers, layout, g.local)
+	s.Doors = findDoors(s.Doors, g.logged.Served, g.cfg.View(), g.cfg.Locate)
 	s.Familiar = familiar(s.Learned, g.local)
 	var timed bool
 	s.Timed, timed = layout.TimedCrossings(g.cfg.View(), g.cfg.Clock.Now())

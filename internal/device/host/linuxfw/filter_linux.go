@@ -24,8 +24,8 @@ import (
 // process. The live one belongs to a process, so "flush ruleset" leaves it, and it goes with that process.
 const (
 	lastingTable  = "qmesh"
-	tableHasOwner = 2 // NFT_TABLE_F_OWNER, since Linux 5.13
-	socketBuffer  = 8 << 20
+	tableHasOwner = 2        // NFT_TABLE_F_OWNER, since Linux 5.13
+	socketBuffer  = 64 << 20 // a limit, which the kernel's echo of the largest table must fit
 )
 
 // A Role is the kind of process that holds a live table. That table is called ROLE-RANDOM-qmesh:

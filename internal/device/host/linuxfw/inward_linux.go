@@ -1,6 +1,7 @@
 package linuxfw
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // A gateway forwards so that the tunnel reaches its subnets, and the kernel would then carry anyone there.
 // So what comes to a served host from another link is an answer, or has a rule, or is refused.
 
-const inwardChain, crossChain, uninvitedChain = "inward", "cross", "uninvited"
+const inwardChain, crossChain, crossBackChain, uninvitedChain = "inward", "cross", "cross-back", "uninvited"
 
 var related = rule(conntrack(expr.CtKeySTATE), masked(number(expr.CtStateBitRELATED)...), isNot(number(0)...))
 
@@ -30,6 +31,7 @@ func (r ruleset) toBehind() (rules []phrase) {
 }
 
 // inward returns what may pass. Members on two of the gateway's links must still find each other, and their tunnel is judged at its ends.
+// Any TCP segment but the first counts as an answer, since it opens nothing, and a takeover or a reboot loses track of connections.
 func (r ruleset) inward() (rules []phrase) {
 	if len(r.Behind.Subnets) == 0 { // so that the machine need not track connections
 		return nil
@@ -37,8 +39,13 @@ func (r ruleset) inward() (rules []phrase) {
 	if r.tunnel != "" {
 		rules = append(rules, rule(to.link(r.tunnel), back))
 	}
-	meshPort := netplan.Opening{Proto: policy.UDP, Port: meshtransport.DefaultPort}
-	rules = append(rules, rule(published, back), rule(related, back), rule(to.opening(meshPort), back), rule(reply, from.opening(meshPort), back))
+	rules = append(rules, rule(published, back), rule(related, back))
+	for _, door := range append([]netplan.Door{{Ports: []uint16{meshtransport.DefaultPort}}}, r.Behind.Doors...) {
+		for _, port := range door.Ports {
+			tcp, udp := netplan.Opening{Host: door.Host, Proto: policy.TCP, Port: port}, netplan.Opening{Host: door.Host, Proto: policy.UDP, Port: port}
+			rules = append(rules, rule(to.opening(tcp), back), rule(to.opening(udp), back), rule(reply, from.opening(tcp), back), rule(reply, from.opening(udp), back))
+		}
+	}
 	for _, reach := range r.Behind.Reaches {
 		for _, link := range reach.Links {
 			rules = append(rules, rule(from.hosts(reach.Hosts), from.linkAt(link), goTo(crossChain)))
@@ -48,45 +55,52 @@ func (r ruleset) inward() (rules []phrase) {
 		}
 		rules = append(rules, rule(from.hosts(reach.Hosts), goTo(uninvitedChain)))
 	}
-	return slices.Concat(rules, []phrase{rule(reply, back)}, r.ofGuest(from, back, goTo(uninvitedChain)))
+	return slices.Concat(rules, []phrase{rule(reply, back), rule(underWay, back)}, r.ofGuest(from, back, goTo(uninvitedChain)))
 }
 
 // cross judges a packet between two served hosts. An answer needs its rule too, so that a flow ends with that.
+// With no daemon nothing is reset, since the connection's rule may be a timed one.
 func (r ruleset) cross() (rules []phrase) {
 	for _, lan := range r.Behind.Bridged() {
 		rules = append(rules, rule(from.hosts(lan), to.hosts(lan), back))
 	}
-	for _, c := range r.Behind.Crossings {
-		rules = append(rules, crossing(c, back)...)
-	}
-	if r.live {
-		for _, c := range r.Behind.Timed {
-			rules = append(rules, crossing(c, rule(before(c.Until), setMark(passMark), back))...)
-		}
-	} else {
+	if !r.live {
 		rules = append(rules, rule(hasMark(passMark), setMark(0), back))
 	}
-	return append(rules, rule(proto(unix.IPPROTO_TCP), reset), goTo(uninvitedChain))
+	if len(r.Behind.Subnets) > 0 { // as in inward
+		rules = append(rules, rule(reply, jump(crossBackChain)), rule(original, underWay, jump(crossBackChain)))
+	}
+	rules = append(rules, r.crossings(to)...)
+	if r.watched() {
+		rules = append(rules, rule(proto(unix.IPPROTO_TCP), reset))
+	}
+	return append(rules, goTo(uninvitedChain))
 }
 
-// crossing takes any TCP segment but the first for an answer, so that a connection outlives a takeover or a reboot.
-func crossing(c policy.Crossing, action phrase) []phrase {
-	var protocol phrase
+// crossings accepts what a rule allows, if the machine that it leads to is on one side.
+func (r ruleset) crossings(server side) (rules []phrase) {
+	for _, c := range r.Behind.Crossings {
+		rules = append(rules, crossing(c, server, accept)...)
+	}
+	for _, c := range r.Behind.Timed {
+		rules = append(rules, crossing(c, server, rule(before(c.Until), setMark(passMark), accept))...)
+	}
+	return rules
+}
+
+func crossing(c policy.Crossing, server side, action phrase) (rules []phrase) {
+	const rangesPerRule = 32 // the kernel bounds a rule's size
+	ends := rule(server.hosts(c.To), server.opposite().hosts(c.From))
 	if c.Proto != 0 {
-		protocol = proto(c.Proto)
+		ends = rule(ends, proto(c.Proto))
 	}
-	towards := func(server side) []phrase {
-		ends := rule(server.hosts(c.To), server.opposite().hosts(c.From), protocol)
-		if len(c.Ports) == 0 {
-			return []phrase{rule(ends, action)}
-		}
-		var rules []phrase
-		for _, ports := range c.Ports {
-			rules = append(rules, rule(ends, server.portIn(ports), action))
-		}
-		return rules
+	if len(c.Ports) == 0 {
+		return []phrase{rule(ends, action)}
 	}
-	return slices.Concat(towards(to), only(reply, towards(from)), only(underWay, towards(from)))
+	for ports := range slices.Chunk(c.Ports, rangesPerRule) {
+		rules = append(rules, rule(ends, server.portIn(ports), action))
+	}
+	return rules
 }
 
 // before goes by the kernel's clock. It matches always for zero, or for a moment too late for 64 bits of nanoseconds.
@@ -100,7 +114,18 @@ func before(t time.Time) phrase {
 		&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binaryutil.BigEndian.PutUint64(uint64(t.UnixNano()))})
 }
 
-func (s side) portIn(ports roster.PortRange) phrase {
-	first, last := binaryutil.BigEndian.PutUint16(ports.First), binaryutil.BigEndian.PutUint16(ports.Last)
-	return append(transport(s.portOffset, 2), &expr.Range{Op: expr.CmpOpEq, Register: 1, FromData: first, ToData: last})
+// portIn matches the span of some ranges, and none of the gaps between them. So one rule does for all.
+func (s side) portIn(ranges []roster.PortRange) phrase {
+	within := func(op expr.CmpOp, first, last uint16) expr.Any {
+		return &expr.Range{Op: op, Register: 1, FromData: binaryutil.BigEndian.PutUint16(first), ToData: binaryutil.BigEndian.PutUint16(last)}
+	}
+	ranges = slices.SortedFunc(slices.Values(ranges), func(a, b roster.PortRange) int { return cmp.Compare(a.First, b.First) })
+	p, reached := transport(s.portOffset, 2), ranges[0].Last
+	for _, next := range ranges[1:] {
+		if int(next.First) > int(reached)+1 {
+			p = append(p, within(expr.CmpOpNeq, reached+1, next.First-1))
+		}
+		reached = max(reached, next.Last)
+	}
+	return append(p, within(expr.CmpOpEq, ranges[0].First, reached))
 }

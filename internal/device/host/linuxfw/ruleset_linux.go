@@ -114,6 +114,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
 		plain(callerChain, r.hearCaller()...),
 		plain(uninvitedChain, r.drop(droppedInward, family)...),
+		plain(crossBackChain, r.crossings(from)...),
 		plain(crossChain, r.cross()...),
 		plain(inwardChain, r.inward()...),
 		plain("posing", r.drop(droppedNAT, family)...),

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 )
 
 // Behind says what a gateway passes to its subnets from its other links. It holds even while the machine is astray.
@@ -13,6 +15,27 @@ type Behind struct {
 	Reaches []Reach
 	// Crossings are the rules between their machines. Timed are those that hold only for now, and last only while the daemon does.
 	Crossings, Timed []policy.Crossing
+	Doors            []Door
+}
+
+// A Door is where a hub or a voucher listens in a served subnet. Anyone may call it there, by TCP or UDP.
+type Door struct {
+	Hub   wire.Key   `json:"hub"`
+	Host  netip.Addr `json:"host"`
+	Ports []uint16   `json:"ports"`
+}
+
+// maxCrossings is all the rules that one network can have. The filter must fit one transaction.
+const maxCrossings = roster.MaxRules
+
+// keepBehind fills in Behind. Past maxCrossings it leaves rules out, which only closes.
+func (p *Plan) keepBehind(b Behind) {
+	if all := len(b.Crossings) + len(b.Timed); all > maxCrossings {
+		p.warn("this gateway's networks have %d rules between its own routed machines, and only the first %d are applied: merge some", all, maxCrossings)
+		b.Crossings = b.Crossings[:min(len(b.Crossings), maxCrossings)]
+		b.Timed = b.Timed[:maxCrossings-len(b.Crossings)]
+	}
+	p.Behind = b
 }
 
 // Bridged returns the LANs on which some hosts have a link of their own, as a guest of this machine may. Each is still one LAN.

@@ -48,6 +48,7 @@ type Learned struct {
 	Astray bool `json:"astray,omitempty"`
 	// Callers are the subnets that a rule connects with a LAN address of this machine. The fence need not hold them.
 	Callers []netip.Prefix `json:"callers,omitempty"`
+	Doors   []Door         `json:"doors,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

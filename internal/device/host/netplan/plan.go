@@ -134,7 +134,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		return Plan{}
 	}
 	var unproved Plan
-	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed}
+	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Doors: s.Doors}
 	if s.Astray {
 		unproved, f = serving(f.Served, n, s.Settings.Subnets), f.unserved()
 	}
@@ -177,7 +177,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.keepNameServers(n, s, fenced, ranges)
 	p.serve(n, s.Settings.Subnets)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
-	p.Behind = behind
+	p.keepBehind(behind)
 	if p.Unsure {
 		p.Nearby = n.nearby()
 		p.warn("this device does not know the mesh's addresses yet, so it forwards nothing by its default route, and opens nothing to a private address there. " +
