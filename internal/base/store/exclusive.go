@@ -12,11 +12,15 @@ import (
 // for ever, so it is left private to the owner of another file, even if it was not.
 func OpenLock(name, like string) (*os.File, error) {
 	lock, err := os.OpenFile(name, os.O_RDONLY|os.O_CREATE, 0o600)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	opened, _ := lock.Stat()
+	if named, err := os.Lstat(name); err == nil && os.SameFile(named, opened) { // root must not follow another user's link
 		ShareOwner(like, name)
 		_ = lock.Chmod(0o600) // FAT has no modes
 	}
-	return lock, err
+	return lock, nil
 }
 
 // Exclusively runs f while it holds the lock on a file from OpenLock. It waits for another holder.

@@ -45,12 +45,14 @@ func readInTime[T any](what string, read func() (T, error)) (T, error) {
 
 // lock keeps other processes from a key's record.
 func lock(keyFile string) (unlock func(), err error) {
-	file, err := store.OpenLock(RecordPath(keyFile)+".lock", keyFile)
-	if err == nil {
-		err = file.Close()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return within(lockPatience, ErrLocked, lockedfile.MutexAt(file.Name()).Lock, func(unlock func()) { unlock() })
+	return within(lockPatience, ErrLocked, func() (func(), error) { // a disk that hangs does so at the opening too
+		file, err := store.OpenLock(RecordPath(keyFile)+".lock", keyFile)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return lockedfile.MutexAt(file.Name()).Lock()
+	}, func(unlock func()) { unlock() })
 }

@@ -79,3 +79,16 @@ func TestNoOtherUserCanOpenARecordsLock(t *testing.T) {
 		t.Errorf("the lock is %v: %v", info, err)
 	}
 }
+
+func TestALockThatDoesNotOpenIsGivenUpOn(t *testing.T) {
+	_, key := newKey(t)
+	name := RecordPath(key) + ".lock"
+	_ = os.Remove(name)                  // there may be none
+	must(t, syscall.Mkfifo(name, 0o600)) // whose opening hangs, as on a frozen disk
+	shorten(t, &lockPatience)
+	if _, err := lock(key); !errors.Is(err, ErrLocked) {
+		t.Errorf("it says %v", err)
+	}
+	released, err := os.OpenFile(name, os.O_RDWR, 0)
+	must(t, errors.Join(err, released.Close()))
+}
