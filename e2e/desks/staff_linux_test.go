@@ -94,6 +94,10 @@ phone-91,gateway,annex,Jonas Berg
 	m.Gateway.Shell("ip link set eth0 up")
 	tab.See("Done", "the site has confirmed", "You have reported phone-18")
 	tab.Shoot("staff-done")
+	rig.PasteOnPage(tab, "see you at ten")
+	tab.Miss("the site has confirmed")
+	rig.PasteOnPage(tab, first) // which holds too few signatures by itself
+	tab.See("Done", "has cut off phone-17", "the site has confirmed")
 	desk.Run(asNurse(menu + " --no-browser --idle 10ms")...) // which ends by itself
 
 	desk.Daemon.Stop(os.Interrupt)

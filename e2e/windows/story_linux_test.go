@@ -164,6 +164,8 @@ func (s *story) keptLease(before api.Status, lost time.Duration) {
 }
 
 func (s *story) restartOutOfTouch() {
+	rig.PasteOnPage(s.page, s.mesh.Gateway.Qmesh("order", "phone"))
+	s.page.See("Done", "has cut off phone")
 	s.mesh.Gateway.Daemon.Stop(os.Kill)
 	s.mesh.Sign(0, "remove", "tablet")
 	s.mesh.Sign(1, "remove", "tablet")
