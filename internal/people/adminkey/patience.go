@@ -45,14 +45,16 @@ func readInTime[T any](what string, read func() (T, error)) (T, error) {
 
 // lock keeps other processes from a key's record.
 func lock(keyFile string) (unlock func(), err error) {
-	return within(lockPatience, ErrLocked, func() (func(), error) { // a disk that hangs does so at the opening too
-		file, err := store.OpenLock(RecordPath(keyFile)+".lock", keyFile)
-		if err == nil {
-			err = file.Close()
-		}
+	name := RecordPath(keyFile) + ".lock"
+	made := func() (none struct{}, _ error) {
+		file, err := store.OpenLock(name, keyFile)
 		if err != nil {
-			return nil, err
+			return none, err
 		}
-		return lockedfile.MutexAt(file.Name()).Lock()
-	}, func(unlock func()) { unlock() })
+		return none, file.Close()
+	}
+	if _, err := within(readPatience, fmt.Errorf("opening %s: %w", name, store.ErrHung), made, func(struct{}) {}); err != nil {
+		return nil, err
+	}
+	return within(lockPatience, ErrLocked, lockedfile.MutexAt(name).Lock, func(unlock func()) { unlock() })
 }

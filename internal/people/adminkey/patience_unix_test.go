@@ -85,8 +85,8 @@ func TestALockThatDoesNotOpenIsGivenUpOn(t *testing.T) {
 	name := RecordPath(key) + ".lock"
 	_ = os.Remove(name)                  // there may be none
 	must(t, syscall.Mkfifo(name, 0o600)) // whose opening hangs, as on a frozen disk
-	shorten(t, &lockPatience)
-	if _, err := lock(key); !errors.Is(err, ErrLocked) {
+	shorten(t, &readPatience)
+	if _, err := lock(key); !errors.Is(err, store.ErrHung) {
 		t.Errorf("it says %v", err)
 	}
 	released, err := os.OpenFile(name, os.O_RDWR, 0)
