@@ -10,6 +10,8 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 func keysOf(devices []*device) []wire.Key {
@@ -117,4 +119,34 @@ func TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval(t *testing.T) {
 		}
 		m.await("the site bars every key", 10*time.Second, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
 	}
+}
+
+// Only the checkpoint's first piece comes, which brings the new admins.
+func TestKnownIssueALargeRemovalByUnheardOfAdminsWaitsForTheCheckpoint(t *testing.T) {
+	m := newMesh(t, 4, 601)
+	site, hubs := m.darkSite()
+	for i, old := range slices.Clone(m.org.Admins[:5]) {
+		hubs[0].take(records(m.org.Append(m.org.Change(roster.Change{AddAdmins: []roster.Admin{m.org.Admin(fmt.Sprint("successor", i))}}))))
+		hubs[0].take(records(m.org.Append(m.org.Change(roster.Change{DropAdmins: []wire.Key{old.Public()}}))))
+	}
+	keys, _ := m.leavers(4, 601)
+	m.decide(hubs[0], keys)
+	for i := range 40 {
+		hubs[0].take(records(m.org.Append(m.org.Add(newcomer(fmt.Sprint("later-", i))))))
+	}
+	m.run(3*time.Minute, nil)
+	m.tamper = func(_, to *device, body []byte) []byte {
+		if kindOf(body).Unpacked() == replica.KindAnswer && len(to.saw(view.CatchingUp)) > 0 {
+			return nil
+		}
+		return body
+	}
+	for i, d := range site {
+		m.link(d, hubs[i])
+	}
+	if m.run(10*time.Second, func() bool { return lists.Every(keys, site[0].view.IsBarred) }) {
+		t.Error("the known issue is gone: the gateway barred every key without the rest of the checkpoint")
+	}
+	m.tamper = nil
+	m.await("the site bars every key", time.Minute, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
 }
