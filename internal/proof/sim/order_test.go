@@ -14,8 +14,9 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 		61002570:   "a rejected change was saved only at a device that lies",
 		4563003326: "an admin who could not sign a voter's opener went on waiting for denials",
 		4508202423: "a rejected change was saved only at a removed device",
-		150000108:  "a thaw reversed a saved chain",
 		1150000180: "a thaw reversed a saved chain that went on in a later term",
+		171000561:  "a thaw reversed a saved chain whose rival was in an accepted entry's slot",
+		1170002000: "three saved chains contradicted each other",
 		150000517:  "a thaw reversed the rest of a saved chain that another contradicted",
 	} {
 		t.Run(cause, func(t *testing.T) {
@@ -24,5 +25,12 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 				t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
 			}
 		})
+	}
+}
+
+// A thaw has room for one safe step of the admins (A5). It leaves a second to the next entry, and still carries what came later.
+func TestKnownIssueAThawLogsASecondChangeOfAdminsLate(t *testing.T) {
+	if r := Run(170003593, nil); r.Failure == nil || r.Failure.Promise != InOrder {
+		t.Errorf("it no longer breaks the order (%v): take it out of the known issues", r.Failure)
 	}
 }

@@ -53,21 +53,21 @@ func (o *oracle) passedUnawares(s saving) bool {
 	return lists.Every(lists.Among(passer.voters, s.in.voters), o.suspect)
 }
 
-// savedAhead reports whether a change was saved in a lower term than another ever was, or ahead of it in one chain.
+// savedAhead reports whether a change was saved in a lower term than another ever was, or saved chains together put it ahead of that.
 func (o *oracle) savedAhead(change, other wire.Hash) bool {
-	return slices.ContainsFunc(o.savers(change), func(e *entry) bool {
-		later := func(rival *entry) bool { return e.Header.Slot.Term < rival.Header.Slot.Term }
-		behind := func(rival *entry) bool {
-			if rival == e {
-				return slices.Index(e.IDs, change) < slices.Index(e.IDs, other)
+	lower := func(e *entry) bool {
+		return lists.Every(o.savers(other), func(rival *entry) bool { return e.Header.Slot.Term < rival.Header.Slot.Term })
+	}
+	ahead := []wire.Hash{other}
+	for i := 0; i < len(ahead); i++ {
+		for _, e := range o.savers(ahead[i]) {
+			ahead = append(ahead, lists.Without(e.IDs[:slices.Index(e.IDs, ahead[i])], ahead)...)
+			for e = e.parent; !o.accepted(e); e = e.parent {
+				ahead = append(ahead, lists.Without(e.IDs, ahead)...)
 			}
-			for rival != nil && rival != e {
-				rival = rival.parent
-			}
-			return rival == e
 		}
-		return lists.Every(o.savers(other), later) || slices.ContainsFunc(o.savers(other), behind)
-	})
+	}
+	return slices.Contains(ahead, change) || slices.ContainsFunc(o.savers(change), lower)
 }
 
 // savedOnlyElsewhere reports whether the admins who logged a change knew it to be saved, and only in other entries.
