@@ -218,11 +218,11 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	if err != nil {
 		return p, nil, err
 	}
-	spared, err := y.spared(ctx)
+	dismissals, err := y.dismissals(ctx)
 	if err != nil {
 		return p, nil, err
 	}
-	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Spared: spared, Given: givenIn(y.ledger)}
+	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Dismissals: dismissals, Given: givenIn(y.ledger)}
 	p, err = staff.Compare(y.memory, list, mesh, y.limits)
 	if p.RestsOnAbsence && y.source.changesAsItIsRead() {
 		var again staff.List
@@ -234,17 +234,19 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	return p, cmp.Or(list.Unread, staleness(list)), err
 }
 
-// spared returns the devices on which any admin has dismissed a report.
-func (y *staffSync) spared(ctx context.Context) (map[wire.Key]bool, error) {
-	var all []wire.Key
+// dismissals counts the reports on each device that any admin has dismissed.
+func (y *staffSync) dismissals(ctx context.Context) (map[wire.Key]int, error) {
+	all := map[wire.Key]int{}
 	for _, admin := range y.ledger.Roster().Authority().Admins {
 		keys, err := y.svc.Spared(ctx, admin.Key)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, keys...)
+		for _, key := range keys { // which has a device once for each report
+			all[key]++
+		}
 	}
-	return lists.Set(all), nil
+	return all, nil
 }
 
 // givenIn dates each device's owner by the newest entries. One that none of them names was given before them all.

@@ -1,6 +1,7 @@
 package staff
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -54,9 +55,14 @@ func (t table) read(rows *csv.Reader, l *List) error {
 	lines := map[string]int{} // where each account is first
 	var unmarked []int        // the accounts of which no cell says whether they are active
 	affirms := false
+	// Under "Owner,Role,Active", the row "Ann,Owner,Active" is a person only if other rows have such a mark too.
+	likeHeader, marksAreHeadings := 0, false
 	for len(l.Accounts) <= MaxAccounts {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
+			if likeHeader > 0 && !marksAreHeadings {
+				return fmt.Errorf("line %d: %w", likeHeader, errSecondHeader)
+			}
 			for _, i := range unmarked { // An empty cell is enough only in a file that marks none but its leavers.
 				l.Accounts[i].Active, l.Accounts[i].Unclear = !affirms, affirms
 			}
@@ -67,8 +73,16 @@ func (t table) read(rows *csv.Reader, l *List) error {
 		if sheet.Blank(cells...) || slices.Equal(cells, t.header) {
 			continue
 		}
-		a, said, err := t.account(cells)
 		line, _ := rows.FieldPos(0)
+		switch shared, marks := t.sharedHeadings(cells), t.marksLikeHeadings(cells); {
+		case shared-marks > 1:
+			return fmt.Errorf("line %d: %w", line, errSecondHeader)
+		case shared > 1:
+			likeHeader = cmp.Or(likeHeader, line)
+		case marks > 0:
+			marksAreHeadings = true
+		}
+		a, said, err := t.account(cells)
 		if err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
@@ -91,17 +105,29 @@ func (t table) read(rows *csv.Reader, l *List) error {
 	return fmt.Errorf("%w: a list holds at most %d accounts", wire.ErrOversized, MaxAccounts)
 }
 
-// isAnotherHeader is true where a second export has been joined on. One shared word is not enough, since "Owner" may be a job.
-func (t table) isAnotherHeader(cells []string) bool {
-	owner := t.header[slices.Index(t.columns, ownerColumn)]
-	return slices.Contains(cells, owner) && lists.Count(cells, func(c string) bool { return !sheet.Blank(c) && slices.Contains(t.header, c) }) > 1
+var errSecondHeader = errors.New("this is like a second header, with other columns; give the file one header")
+
+// sharedHeadings counts the header's headings in a row that has the owner's, as where a second export has been joined on.
+// One means nothing, since "Owner" may be a job.
+func (t table) sharedHeadings(cells []string) int {
+	if !slices.Contains(cells, t.header[slices.Index(t.columns, ownerColumn)]) {
+		return 0
+	}
+	return lists.Count(cells, func(c string) bool { return !sheet.Blank(c) && slices.Contains(t.header, c) })
+}
+
+// marksLikeHeadings counts a row's marks that are also headings, such as "Active".
+func (t table) marksLikeHeadings(cells []string) (n int) {
+	for i, c := range t.columns[:min(len(cells), len(t.columns))] {
+		if c >= activeColumn && slices.Contains(t.header, cells[i]) && states[nameKey(cells[i])] != 0 {
+			n++
+		}
+	}
+	return n
 }
 
 // account also returns all that the row's marks say.
 func (t table) account(cells []string) (a Account, said mark, _ error) {
-	if t.isAnotherHeader(cells) {
-		return a, 0, errors.New("this is like a second header, with other columns; give the file one header")
-	}
 	if len(cells) > len(t.header) && !sheet.Blank(cells[len(t.header):]...) {
 		return a, 0, fmt.Errorf("%d cells under %d headings; put quotes round a cell that holds %q", len(cells), len(t.header), t.comma)
 	}

@@ -48,7 +48,7 @@ func (j judge) judge(key wire.Key, owner string) (custody, Employment) {
 		c.Standing = HandedOn
 	case len(gone) < len(meant) || slices.ContainsFunc(gone, j.mayBeListed):
 		c.Standing = Doubtful
-	case c.Going != nil && j.mesh.Spared[key]: // To ask again would overrule that admin.
+	case c.Going != nil && j.mesh.Dismissals[key] > c.Dismissals: // To ask again would overrule that admin.
 		c.Standing = Dismissed
 	case c.Standing == "":
 		c.Standing = j.weigh(key, c, gone)
@@ -63,6 +63,7 @@ func (j judge) judge(key wire.Key, owner string) (custody, Employment) {
 	if c.Standing != Left {
 		c.Vouched, c.Going = false, nil
 	}
+	c.Dismissals = j.mesh.Dismissals[key]
 	return c, c.Standing
 }
 

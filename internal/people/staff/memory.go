@@ -65,6 +65,8 @@ type custody struct {
 	Vouched bool `json:"vouched,omitempty"`
 	// Going is set once the device's removal has passed the limits.
 	Going *Asking `json:"going,omitempty"`
+	// Dismissals is the Mesh's count at the last run that found the owner gone. Those cannot be answers to a later request.
+	Dismissals int `json:"dismissals,omitempty"`
 }
 
 // Asking says when the agents were asked to remove a device that is to go.

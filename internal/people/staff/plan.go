@@ -78,8 +78,8 @@ type Mesh struct {
 	Devices []Device
 	// Removable says why a device is beyond the delegate, if it is.
 	Removable func(wire.Key) error
-	// Spared holds the devices on which an admin has dismissed a report.
-	Spared map[wire.Key]bool
+	// Dismissals counts the reports on each device that admins have ever dismissed.
+	Dismissals map[wire.Key]int
 	// Given returns a time by which a device had been given to its owner.
 	Given func(wire.Key) time.Time
 }
@@ -163,10 +163,9 @@ func Compare(m Memory, l List, mesh Mesh, limits Limits) (Plan, error) {
 	return p, nil
 }
 
-// digest identifies a question to a person, with the people and the devices that it is about. Of a device, it
-// asks either whether the name's new holder has it, or whether its owner has left.
+// digest identifies a question to a person, with the people and the devices that it is about, and what was shown of each device.
 func digest(question string, people []string, devices []Finding) string {
-	lines := lists.Map(devices, func(f Finding) string { return fmt.Sprintf("%x %t %s", f.Key[:], f.isHandedOn(), f.Owner) })
+	lines := lists.Map(devices, func(f Finding) string { return fmt.Sprintf("%x %s %s", f.Key[:], f.Employment, f.Owner) })
 	return wire.Digest("leavers/2", [][]string{{question}, slices.Sorted(slices.Values(people)), slices.Sorted(slices.Values(lines))}).Short()
 }
 

@@ -24,6 +24,8 @@ type world struct {
 	given map[wire.Key]time.Time
 	// beyond is why no device can be removed, if none can.
 	beyond error
+	// dismissals counts the dismissed reports on the first device.
+	dismissals int
 }
 
 // newWorld gives each owner a device, in a network of its own.
@@ -44,6 +46,9 @@ func (w *world) give(owner, network string) {
 func (w *world) plan(l List) (Plan, error) {
 	w.now = w.now.Add(time.Minute)
 	mesh := Mesh{Now: w.now, Devices: w.devices, Removable: func(wire.Key) error { return w.beyond }, Given: func(key wire.Key) time.Time { return w.given[key] }}
+	if w.dismissals > 0 {
+		mesh.Dismissals = map[wire.Key]int{w.devices[0].Key: w.dismissals}
+	}
 	return Compare(w.memory, l, mesh, DefaultLimits)
 }
 
@@ -214,13 +219,53 @@ func TestTooGreatALossIsRefused(t *testing.T) {
 func TestAnAcceptedPlanIsFinishedByTheNextRun(t *testing.T) {
 	w, staff := clinics(t)
 	p, other := w.wantRefusal(listOf(staff[20:]...), "clinic-0"), w.wantRefusal(listOf(staff[21:]...), "clinic-0")
-	if again := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
+	if renamed := w.wantRefusal(listOf(append(staff[20:], "new")...), "clinic-0"); p.ID == renamed.ID {
+		t.Error("the id covers a doubt that was not shown")
+	}
+	w.give(staff[99], "elsewhere")
+	if again := w.wantRefusal(listOf(staff[20:]...), "clinic-0"); p.ID != again.ID || p.ID == other.ID {
 		t.Errorf("the ids are %s, %s for the same leavers, and %s for others", p.ID, again.ID, other.ID)
 	}
 	w.memory = p.Memory // and then the run is killed
 	if p := w.run(listOf(staff[20:]...)); len(p.Remove) != 20 {
 		t.Errorf("removes %d", len(p.Remove))
 	}
+}
+
+func TestAHireThatRaisesNoDoubtKeepsAPlansID(t *testing.T) {
+	w, staff := clinics(t)
+	staff = lists.Map(staff, func(name string) string { return name + "=" + name })
+	w.run(listOf(staff...))
+	p, hired := w.wantRefusal(listOf(staff[20:]...), "clinic-0"), w.wantRefusal(listOf(append(staff[20:], "new=new")...), "clinic-0")
+	if p.ID != hired.ID {
+		t.Errorf("the id goes from %s to %s", p.ID, hired.ID)
+	}
+}
+
+func TestOnlyADismissalSinceTheRemovalBeganHoldsIt(t *testing.T) {
+	w := newWorld(t, "ann")
+	stalls := func(want Employment, settle bool) {
+		t.Helper()
+		p, err := w.plan(listOf("-ann", "bea"))
+		if found := slices.Concat(p.Remove, p.Keep); err != nil || len(found) != 1 || found[0].Employment != want {
+			t.Fatalf("found %v, %v, want %s", found, err, want)
+		}
+		if settle {
+			p.Settle()
+		}
+		p.Remove = nil // since no agent answers
+		w.accept(p)
+	}
+	w.run(listOf("ann", "bea"))
+	w.dismissals++
+	stalls(Left, false)
+	stalls(Left, false)
+	w.dismissals++
+	stalls(Dismissed, false)
+	stalls(Dismissed, true)
+	stalls(Left, false)
+	w.dismissals++
+	stalls(Dismissed, false)
 }
 
 func TestADeviceBeyondTheDelegateNeedsAPerson(t *testing.T) {
