@@ -34,3 +34,12 @@ func TestKnownIssueAThawLogsASecondChangeOfAdminsLate(t *testing.T) {
 		t.Errorf("it no longer breaks the order (%v): take it out of the known issues", r.Failure)
 	}
 }
+
+// In each, the vouchers have sealed the rival of a saved entry. An opener then lists that entry's saved child, and not the entry.
+func TestKnownIssueAnOpenerReordersAChainThatADoubleSignerHasStranded(t *testing.T) {
+	for _, seed := range []uint64{172001628, 172001715} {
+		if r := Run(seed, nil); r.Failure == nil || r.Failure.Promise != InOrder {
+			t.Errorf("seed %d no longer breaks the order (%v): take it out of the known issues", seed, r.Failure)
+		}
+	}
+}
