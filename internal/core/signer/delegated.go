@@ -228,7 +228,7 @@ func (s *Session) answer(open []delegation.Request, o Options) (answers []Answer
 		}
 		_, answered := r.Tally.By(s.rules.Self)
 		adopt := r.Change.OnlyAsksToRemove() || (!busy || len(r.Change.Remove) > 0) && s.hasAWayIn(r.Tally)
-		if ripe := adopt && s.Ledger.WouldDecide(r.Tally); answered && !ripe {
+		if ripe := (adopt || s.rules.Unsigned(r.Change.Remove)) && s.Ledger.WouldDecide(r.Tally); answered && !ripe {
 			continue
 		}
 		var t chain.Tally
@@ -245,12 +245,13 @@ func (s *Session) answer(open []delegation.Request, o Options) (answers []Answer
 	return answers, nil
 }
 
-// hasAWayIn reports whether a request's own approvers can pass every undecided change in the queue. If not, it stays outside, where
+// hasAWayIn reports whether a request's own approvers can pass every undecided or rejected change in the queue. If not, it stays outside, where
 // a revocation still ends it. Inside it would have its votes already, and land ahead of the revocation whenever the way cleared.
 func (s *Session) hasAWayIn(t chain.Tally) bool {
 	a := s.Head.Roster.Authority()
 	approvers := lists.Filter(safety.AdminKeys(a), func(admin wire.Key) bool { _, approved := t.By(admin); return approved || admin == s.rules.Self })
-	return lists.Every(s.findObstacles(), func(h *held) bool { return len(s.MayDeny(approvers, h.id)) > len(a.Admins)-a.K })
+	doubted := lists.Filter(s.doubted(), func(h *held) bool { return s.helpsItsVoters(h.id) })
+	return lists.Every(slices.Concat(s.findObstacles(), doubted), func(h *held) bool { return len(s.MayDeny(approvers, h.id)) > len(a.Admins)-a.K })
 }
 
 // NeedsNoAdmin reports whether an item is one that agents are landing for a delegate.

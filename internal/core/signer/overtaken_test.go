@@ -91,6 +91,30 @@ func TestAnAdminsDeskIsBeyondADelegate(t *testing.T) {
 	}
 }
 
+// One of the five agents has voted for a change and rejected it. They pass it only once that admin knows that it was never saved.
+func TestARequestThatWaitsBehindARejectedChangeEndsWithItsDelegation(t *testing.T) {
+	for _, cleared := range []bool{false, true} {
+		h := newHelpdesk(t, 10)
+		h.vouches = false
+		h.reject(h.propose(1, h.mesh, h.edit("server", roster.MemberEdit{Owner: new("cat")})), 1)
+		h.ask(h.hire("new"))
+		h.serve(1, 2, 3, 4, 5)
+		if cleared {
+			s := h.begin(1, h.mesh)
+			s.Clear(s.Doubts()...)
+			h.must(h.finish(s, h.mesh, signer.Options{}))
+			h.serve(1, 2, 3, 4, 5)
+		} else {
+			h.approve(h.mesh, h.propose(2, h.mesh, roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}}), 3, 4, 5, 6)
+			h.serve(everyAgent...)
+		}
+		_, delegated := h.mesh.Roster().Delegation(chaintest.Helpdesk.Public())
+		if _, in := h.mesh.Roster().ByName("new"); in != cleared || delegated != cleared {
+			t.Errorf("with cleared=%v, it is a member: %v, and the delegation stands: %v\n%s", cleared, in, delegated, h)
+		}
+	}
+}
+
 // One of the five agents has voted for an undecided change, so they cannot pass it.
 func TestARequestThatWaitsBehindAnUndecidedChangeEndsWithItsDelegation(t *testing.T) {
 	for _, revoked := range []bool{false, true} {
@@ -101,6 +125,9 @@ func TestARequestThatWaitsBehindAnUndecidedChangeEndsWithItsDelegation(t *testin
 		h.ask(h.remove("phone1"))
 		if h.serve(1, 2, 3, 4, 5); !h.mesh.Barred(h.org.Key("phone1")) {
 			t.Error("a removal waits too")
+		}
+		if old := h.org.Key("phone0"); !h.mesh.Barred(old) || !h.mesh.ByAgents(old) {
+			t.Errorf("the agents have not cut the replaced device off\n%s", h)
 		}
 		if revoked {
 			h.enact(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}})
@@ -113,6 +140,25 @@ func TestARequestThatWaitsBehindAnUndecidedChangeEndsWithItsDelegation(t *testin
 				t.Errorf("with revoked=%v, %s is a member: %v\n%s", revoked, name, in, h)
 			}
 		}
+	}
+}
+
+// Each agent is free to draft an entry after its own signature, which must not keep the next from signing.
+func TestAReplacementThatWaitsCutsOffInTwoRounds(t *testing.T) {
+	h := newHelpdesk(t, 10)
+	h.propose(1, h.mesh, h.edit("server", roster.MemberEdit{Owner: new("cat")}))
+	h.ask(h.replace("phone0", "heir"))
+	for _, admin := range []int{1, 2, 3, 4, 5, 1, 2, 3, 4} {
+		if h.round(admin, h.mesh, false); len(h.mesh.Suspended()) > 0 {
+			t.Fatal("an agent's signature has suspended a device")
+		}
+	}
+	if !h.mesh.Barred(h.org.Key("phone0")) {
+		t.Errorf("it is not cut off: %v\n%s", h.refusals, h)
+	}
+	h.serve(1, 2, 3, 4, 5)
+	if err := h.begin(1, h.mesh).CheckRequest(h.open[0].Change, h.time().Unix()); err != nil {
+		t.Errorf("its own removal is in its way: %v", err)
 	}
 }
 

@@ -171,8 +171,8 @@ func (a *app) digestCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, e := range entries {
-				for _, c := range lists.Filter(e.Changes, func(c api.Change) bool { return c.Delegated != nil }) {
+			for _, e := range api.ByDelegates(entries) {
+				for _, c := range e.Changes {
 					for _, line := range c.Text {
 						a.printf("%s  %s  %s", e.Time.Local().Format(minute), c.ID.Short(), line)
 					}
@@ -205,8 +205,7 @@ func (a *app) digestCommand() *cobra.Command {
 func unloggedRemovals(l *chain.Ledger) (changes []api.Change) {
 	for _, key := range l.Unlogged() {
 		if delegate := removal.DelegateIn(l.Reason(key)); delegate != "" {
-			text := fmt.Sprintf("remove %s (key %s), for %s", l.Roster().Label(key), key.Short(), delegate)
-			changes = append(changes, api.Change{Text: []string{text}, Delegated: &api.Delegated{Delegate: delegate, Removed: 1}})
+			changes = append(changes, api.DelegatedRemoval(wire.Hash{}, l.Roster().Label(key), key, delegate))
 		}
 	}
 	return changes

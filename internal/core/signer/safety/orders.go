@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -94,11 +95,11 @@ func (s *Signer) unnamed(c *roster.Change) bool {
 // holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
 	at, before := removal.ApprovalTime(s.Now), len(s.Record.Orders)
-	if err := s.signOrderAt(keys, at); err != nil {
+	if err := s.signOrderAt(keys, at, ""); err != nil {
 		return err
 	}
 	for _, key := range s.suspendedTogether(s.Record.Orders[before:]) {
-		if err := s.signOrderAt([]wire.Key{key}, at); err != nil {
+		if err := s.signOrderAt([]wire.Key{key}, at, ""); err != nil {
 			return err
 		}
 	}
@@ -116,7 +117,8 @@ func (s *Signer) suspendedTogether(orders []chain.Order) (keys []wire.Key) {
 	return lists.SortedSet(keys)[:min(len(keys), s.Head.Roster.Quarantine().Most)]
 }
 
-func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
+// signOrderAt takes the reason of a delegate's change, if the record may not hold that.
+func (s *Signer) signOrderAt(keys []wire.Key, at uint32, delegated string) error {
 	if s.retired() {
 		return fmt.Errorf("%w: key %s cannot sign a removal order", chain.ErrNotAdmin, s.Self.Short())
 	}
@@ -130,7 +132,7 @@ func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
 		groups[heard] = append(groups[heard], key)
 	}
 	for _, heard := range slices.Sorted(maps.Keys(groups)) {
-		order, err := s.sign(groups[heard], at)
+		order, err := s.sign(groups[heard], at, cmp.Or(s.reasonFor(groups[heard]), delegated))
 		if err != nil {
 			return KeyError{err}
 		}

@@ -21,8 +21,8 @@ func (r *Record) noteAuthority(l *chain.Ledger) {
 	}
 }
 
-func (s *Signer) sign(keys []wire.Key, at uint32) (chain.Order, error) {
-	return chain.Statement{Keys: keys, Under: s.Record.Authority, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys)}.Sign(s.Ledger.Scope(), s.key)
+func (s *Signer) sign(keys []wire.Key, at uint32, reason string) (chain.Order, error) {
+	return chain.Statement{Keys: keys, Under: s.Record.Authority, Time: at, Heard: s.heardOn(keys), Reason: reason}.Sign(s.Ledger.Scope(), s.key)
 }
 
 func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
@@ -46,7 +46,11 @@ func (s *Signer) retired() bool { return !s.Record.Authority.Has(s.Self) }
 // Approvals that all predate a change of admins would otherwise never add up under it.
 func (s *Signer) nameNewAuthority() error {
 	for _, o := range lists.Filter(s.Record.Orders, s.stale) {
-		if err := s.signOrderAt(o.Keys, removal.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {
+		var delegated string
+		if o.Sigs[0].Delegated() {
+			delegated = o.Sigs[0].Reason.Text
+		}
+		if err := s.signOrderAt(o.Keys, removal.ApprovalTime(int64(o.Sigs[0].Time)), delegated); err != nil {
 			return err
 		}
 		s.Record.Orders = lists.Filter(s.Record.Orders, func(other chain.Order) bool { return !other.Equal(o) })
