@@ -23,9 +23,9 @@ One call, `Confirm`, serves all three. Silence and failure both mean "not known"
 |---|---|
 | `receipts` | it canvasses the whole mesh, for each key |
 | a receipt from each voucher | a removal of 5,000 keys would take 5,000 signatures from each |
-| **the summary in a roll call's answer** | chosen for removals and withdrawals. It is one datagram each way, and the sixth release gives it |
-| a new field in the message for reports | the sixth release refuses a message with an unknown field |
-| **a new datagram beside the check-ins** | chosen for reports. The sixth release ignores it |
+| **the summary in a roll call's answer** | chosen for removals and withdrawals. It is one datagram each way, and the seventh release gives it |
+| a new field in the message for reports | the seventh release refuses a message with an unknown field |
+| **a new datagram beside the check-ins** | chosen for reports. The seventh release ignores it |
 
 None of the rejected options was built.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The record says "or later", and its JSON has `or_later`.
 
-**Cost.** Such a record is of version 8, which the sixth release cannot verify. Any other is still of version 7.
+**Cost.** Such a record is of version 8, which the seventh release cannot verify. Any other is still of version 7.
 
 **Test.** `TestALastPacketFromBeforeAGapIsOnlyABound` in `internal/device/incident`.

@@ -8,6 +8,6 @@
 
 **Fix.** The device that fetches the grants tells every voucher, and repeats that for a lease. They keep the longer bound, also through a restart.
 
-**Cost.** One datagram to each voucher every ten rounds, while an errand runs. A site whose file never gets back is shown as `dark` for one lease more. A voucher that never hears from that device, or a device of the sixth release, leaves the old bound. `receipts` gives one that holds regardless.
+**Cost.** One datagram to each voucher every ten rounds, while an errand runs. A site whose file never gets back is shown as `dark` for one lease more. A voucher that never hears from that device, or a device of the seventh release, leaves the old bound. `receipts` gives one that holds regardless.
 
 **Test.** `TestASiteThatFilesRenewHasNotLapsed` in `internal/core/fleet`.

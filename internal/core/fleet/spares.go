@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway is often set up elsewhere and driven out later, so it answers for its site only once it has met that site's computers
-// on a LAN. The sixth release does not say. It is taken to have, unless it is a spare: a standby, or a voucher that has replaced another.
+// on a LAN. The seventh release does not say. It is taken to have, unless it is a spare: a standby, or a voucher that has replaced another.
 
 const askSpareEvery = time.Second
 

@@ -55,7 +55,7 @@ func (e Evidence) message(scope wire.Scope) []byte {
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
 	e.Version = version
 	if !slices.ContainsFunc(e.Receipts, func(s receipt.Signed) bool { return s.Times.LastIsABound() }) {
-		e.Version = version - 1 // which the sixth release reads
+		e.Version = version - 1 // which the seventh release reads
 	}
 	e.Gatherer, e.Receipts = gatherer.Public(), receipt.Pack(e.Receipts)
 	e.Sig, err = gatherer.Sign(e.message(scope))
