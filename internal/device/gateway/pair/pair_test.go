@@ -71,7 +71,7 @@ type node struct {
 func (w *world) Now() clock.Time                       { return clock.Time{Boot: w.now} }
 func (*world) Machine() clock.Machine                  { return clock.Machine{} }
 func (n *node) GatewayKeys() []*ecdh.PrivateKey        { return n.keys }
-func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, keys...) }
+func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, without(keys, n.keys)...) }
 func (n *node) PhonesHeard() []envelope.Phone          { return n.phones }
 func (n *node) CallPhone(envelope.Phone)               { n.calls++ }
 func (*node) ForgetPhones()                            {}
