@@ -68,13 +68,15 @@ type node struct {
 	off      netip.Addr
 }
 
-func (w *world) Now() clock.Time                       { return clock.Time{Boot: w.now} }
-func (*world) Machine() clock.Machine                  { return clock.Machine{} }
-func (n *node) GatewayKeys() []*ecdh.PrivateKey        { return n.keys }
-func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) { n.keys = append(n.keys, without(keys, n.keys)...) }
-func (n *node) PhonesHeard() []envelope.Phone          { return n.phones }
-func (n *node) CallPhone(envelope.Phone)               { n.calls++ }
-func (*node) ForgetPhones()                            {}
+func (w *world) Now() clock.Time                { return clock.Time{Boot: w.now} }
+func (*world) Machine() clock.Machine           { return clock.Machine{} }
+func (n *node) GatewayKeys() []*ecdh.PrivateKey { return n.keys }
+func (n *node) AddGatewayKeys(keys []*ecdh.PrivateKey) {
+	n.keys = append(n.keys, without(keys, n.keys)...)
+}
+func (n *node) PhonesHeard() []envelope.Phone { return n.phones }
+func (n *node) CallPhone(envelope.Phone)      { n.calls++ }
+func (*node) ForgetPhones()                   {}
 
 func (n *node) Heard(on Assigned, within time.Duration) Landmarks {
 	return n.arp.in(on.Prefix).where(func(host netip.Addr) bool { return n.filter.Clock.Now().Boot-n.answered[host] <= within })
