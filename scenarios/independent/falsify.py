@@ -55,9 +55,10 @@ def answer_all(events):
 
 
 def shorten_export(events):
-    """The second export may come before any new entry, so this spoils the third."""
+    """Any export may come before the first new entry, so this spoils the third, and has it begin just before it is verified."""
     before, _, after = (c for c in commands(events, "log") if c["args"][-1].endswith(".qmesh"))
     after["stdout"] = before["stdout"]
+    commands(events, "export")[-1]["began"] = after["began"]
 
 
 def misreport(events, flag, old, new):
