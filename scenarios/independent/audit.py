@@ -303,14 +303,20 @@ def standing(run):
 def agree(run):
     """At the end every honest device has the log's head, the same members and a lease.
     One that still lies or withholds sends nothing, so it cannot ask for a seal that it missed, and may end on an earlier entry."""
-    muting = [e["fault"] for e in run.of["fault"] if e["fault"].get("verb") in ("lie", "withhold")]
-    mute = {name for fault in muting for name in fault["on"]} & run.moments[-1].rogue
+    mute = set()
+    for fault in (e["fault"] for e in run.of["fault"]):
+        if fault.get("verb") in ("lie", "withhold"):
+            mute |= set(fault["on"])
+        elif fault["effect"] == "behaving":
+            mute -= set(fault.get("on", ()))
+    log = {e["position"]: e["hash"] for e in run.of["listed"]}
+    log.setdefault(run.header["position"], run.of["started"][0]["sample"].get("head"))
     head = max(run.of["listed"], key=lambda e: e["position"], default={"hash": "no entry was logged"})["hash"]
     members = collections.Counter(s.get("members") for s in run.final.values()).most_common(1)[0][0]
     for name in sorted(run.honest):
         s = run.final.get(name, {})
-        level = s.get("head") == head and s["members"] == members or name in mute and "head" in s
-        good = level and s["durable"] == s["position"] and not (
+        stayed = name in mute and "head" in s and s["position"] == run.held[name][-1][1] and s["head"] == log.get(s["position"])
+        good = (s.get("head") == head or stayed) and s["members"] == members and s["durable"] == s["position"] and not (
             s.get("lapsed") or s.get("frozen") or run.removed & set(s.get("present", ())))
         yield None if good else f"{name} ended as {s}"
 

@@ -58,7 +58,8 @@ def shorten_export(events):
     """Any export may come before the first new entry, so this spoils the third, and has it begin just before it is verified."""
     before, _, after = (c for c in commands(events, "log") if c["args"][-1].endswith(".qmesh"))
     after["stdout"] = before["stdout"]
-    commands(events, "export")[-1]["began"] = after["began"]
+    export, = (c for c in commands(events, "export") if c["args"][-1] == after["args"][-1])
+    export["began"] = after["began"]
 
 
 def misreport(events, flag, old, new):
