@@ -2,9 +2,9 @@
 package builds
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -33,10 +33,17 @@ var (
 	Releases = []Release{First, Second, Third, Fourth, Fifth, Sixth, Previous}
 )
 
-// Root returns the top of the repository.
+// started is found as the program starts, since a test may leave its package's folder.
+var started, _ = os.Getwd()
+
+// Root returns the top of the repository. It asks for no source file's path, which a build with -trimpath lacks.
 func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(file, "../../../..")
+	for dir := started; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	panic(started + " is not in the repository")
 }
 
 // Build builds the release's cmd/NAME, alone in a folder. It skips the test in a copy that has no history.

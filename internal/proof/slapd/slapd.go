@@ -14,10 +14,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"qmesh/internal/proof/builds"
 
 	"github.com/go-ldap/ldap/v3"
 )
@@ -81,10 +82,7 @@ type Server struct {
 	Roots *x509.CertPool
 }
 
-func root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "../../../bin/slapd")
-}
+func root() string { return filepath.Join(builds.Root(), "bin/slapd") }
 
 // New loads some entries under some more settings. It skips the test if there is no slapd.
 func New(tb testing.TB, settings, ldif string) *Server {
