@@ -62,6 +62,8 @@ type Row struct {
 // is around that it may be seen again within Cover. A sighting which the saved book does not cover makes a save Due.
 type Book struct {
 	rows map[ID]*Row
+	// sorted holds the rows' IDs in order, or is nil if they have changed.
+	sorted []ID
 	// near holds the devices that were last on this LAN, and the gateway's phones. The others only check in.
 	near map[ID]bool
 	// counted is the reading of the running time up to which silences have been counted.
@@ -110,7 +112,7 @@ func (b *Book) Unsaved() { b.due = true }
 
 // Checkpoint is Encode for a gateway that goes on looking.
 func (b *Book) Checkpoint() []byte {
-	rows, cover := b.after(0), int64(Cover.Seconds())
+	rows, cover := b.after(0, len(b.rows)), int64(Cover.Seconds())
 	b.covered, b.due = map[ID]int64{}, false
 	for i := range rows {
 		if row := &rows[i]; row.Seen > b.date-cover {
@@ -122,7 +124,7 @@ func (b *Book) Checkpoint() []byte {
 }
 
 // Encode returns the book for the disk as the gateway stops, or nil if it is empty.
-func (b *Book) Encode() []byte { return b.encode(b.after(0)) }
+func (b *Book) Encode() []byte { return b.encode(b.after(0, len(b.rows))) }
 
 func (b *Book) encode(rows []Row) []byte {
 	if len(rows) == 0 {
@@ -178,7 +180,7 @@ func (b *Book) Place(m *roster.Member, near bool) {
 
 func (b *Book) row(id ID) *Row {
 	if b.rows[id] == nil {
-		b.rows[id] = &Row{ID: id}
+		b.rows[id], b.sorted = &Row{ID: id}, nil
 	}
 	return b.rows[id]
 }
@@ -212,6 +214,7 @@ func (b *Book) Follow(d Duties, self wire.Key) {
 		_, member := d.v.Roster.ByAddr(id.addr())
 		return !member
 	}
+	b.sorted = nil
 	maps.DeleteFunc(b.rows, func(id ID, _ *Row) bool { return removed(id) })
 	maps.DeleteFunc(b.near, func(id ID, _ bool) bool { return removed(id) })
 	for id, row := range b.rows {
@@ -221,18 +224,21 @@ func (b *Book) Follow(d Duties, self wire.Key) {
 	}
 }
 
-func (b *Book) after(id ID) (rows []Row) {
-	for _, next := range slices.Sorted(maps.Keys(b.rows)) {
-		if next > id {
-			rows = append(rows, *b.rows[next])
-		}
+// after returns the first n rows after an ID.
+func (b *Book) after(id ID, n int) []Row {
+	if b.sorted == nil {
+		b.sorted = slices.Sorted(maps.Keys(b.rows))
 	}
-	return rows
+	from, held := slices.BinarySearch(b.sorted, id)
+	if held {
+		from++
+	}
+	return lists.Map(b.sorted[from:min(from+n, len(b.sorted))], func(next ID) Row { return *b.rows[next] })
 }
 
 // told is after, without the time in which a device's use need not have shown yet.
-func (b *Book) told(after ID) []Row {
-	rows := b.after(after)
+func (b *Book) told(after ID, n int) []Row {
+	rows := b.after(after, n)
 	for i, row := range rows {
 		if !b.near[row.ID] {
 			rows[i].Silence -= min(row.Silence, uint32(CheckInEvery.Seconds()))
@@ -268,7 +274,7 @@ func (p Page) message(scope wire.Scope, q Request) []byte {
 
 // Page answers a request.
 func (b *Book) Page(scope wire.Scope, gateway wire.Signer, q Request) (p Page, err error) {
-	rows := b.told(q.After)
+	rows := b.told(q.After, pageRows+1)
 	p.Rows, p.More = rows[:min(len(rows), pageRows)], len(rows) > pageRows
 	p.Sig, err = gateway.Sign(p.message(scope, q))
 	return p, err

@@ -53,7 +53,7 @@ func TestADeviceIsUnseenOnlyForAsLongAsItsGatewayHasWatched(t *testing.T) {
 		b.Follow(duties(), key)
 		b.Place(member("spare"), key == home)
 		watch(b, 70*day)
-		rows[key] = b.told(0)
+		rows[key] = b.told(0, len(b.rows))
 	}
 	check := func(wants map[string]time.Duration) {
 		t.Helper()
@@ -108,7 +108,7 @@ func TestNoCrashOrRestoreMakesADeviceLookUnseen(t *testing.T) {
 				if unbroken[key] {
 					b = running[key]
 				}
-				rows[key] = b.after(0)
+				rows[key] = b.after(0, len(b.rows))
 			}
 			return duties.Judge(rows, now)
 		}
@@ -147,7 +147,7 @@ func TestTimeInWhichUseWouldGoUnnoticedIsNotUnseen(t *testing.T) {
 	check := func(name string, at, want time.Duration) {
 		t.Helper()
 		b.Advance(at, start.Add(at))
-		if v := duties.Judge(map[wire.Key][]Row{gateway: b.told(0)}, start.Add(at))[org.Key(name)]; v.Unseen != want || !v.OrLater {
+		if v := duties.Judge(map[wire.Key][]Row{gateway: b.told(0, len(b.rows))}, start.Add(at))[org.Key(name)]; v.Unseen != want || !v.OrLater {
 			t.Errorf("%s after %v: %+v", name, at, v)
 		}
 	}
