@@ -50,7 +50,9 @@ With those mended, 1,000 seeds removed nobody wrongly. The test keeps 60.
 | 100,000 | CSV | 0.96, 4.0 s | 3.8, 6.1 s |
 | 100,000 | LDAP | 5.7, 8.7 s | 14, 20 s |
 
-At 100,000 the memory is 23 MB, which takes 0.9 s to read and write, and the plan takes 0.4 s. By subtraction, most of the rest is checking every owned device against the delegation.
+At 100,000 the memory is 23 MB, which takes 0.9 s to read and write, and the plan takes 0.4 s. Checking every device against the delegation took 1.1 s, since each check made a change, compared it by reflection, decoded the member three times and indexed the delegation's networks.
+
+Now the check takes the member from the scan that lists it, the memory is read meanwhile, and its two halves are decoded and encoded side by side. On one busy machine, the CSV of 100,000 with no leaver went from 3.2 s to 1.6 s, and with 150 it takes 4.4 s. What is left above the release is the memory of each device, which the evidence needs.
 
 ## What cannot be told
 

@@ -39,7 +39,7 @@ func Filter[T any](items []T, keep func(T) bool) []T {
 
 // Among returns the items that are in set.
 func Among[T comparable](items, set []T) []T {
-	return Filter(items, in(set))
+	return Filter(items, in(set, len(items)))
 }
 
 // Without returns the items that are not in set.
@@ -47,13 +47,13 @@ func Without[T comparable](items, set []T) []T {
 	if len(set) == 0 && len(items) > 0 {
 		return slices.Clone(items)
 	}
-	isIn := in(set)
+	isIn := in(set, len(items))
 	return Filter(items, func(item T) bool { return !isIn(item) })
 }
 
-// in returns a test of membership. A short list, such as one of admins, is quicker to search than to index.
-func in[T comparable](set []T) func(T) bool {
-	if len(set) <= 32 {
+// in returns a test of membership. A list is quicker to search than to index if it is short, or if few tests are to come.
+func in[T comparable](set []T, tests int) func(T) bool {
+	if len(set) <= 32 || tests <= 8 {
 		return func(item T) bool { return slices.Contains(set, item) }
 	}
 	index := Set(set)

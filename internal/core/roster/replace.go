@@ -42,13 +42,17 @@ type Place struct {
 	serial uint64
 }
 
+func (r *Roster) placeOf(m *Member) Place {
+	return Place{
+		Key: m.Key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Expires: m.Expires,
+		Voucher: r.Authority().IsVoucher(m.Key), StandsBy: m.StandsBy, Shared: m.Shared, Owner: m.Owner,
+	}
+}
+
 // Place returns what a member has, or what one of the latest removed devices had.
 func (r *Roster) Place(key wire.Key) (Place, bool) {
 	if m, ok := r.Member(key); ok {
-		return Place{
-			Key: key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Expires: m.Expires,
-			Voucher: r.Authority().IsVoucher(key), StandsBy: m.StandsBy, Shared: m.Shared, Owner: m.Owner,
-		}, true
+		return r.placeOf(m), true
 	}
 	if i := slices.IndexFunc(r.settings.Places, func(p *Place) bool { return p.Key == key }); i >= 0 {
 		p := *r.settings.Places[i]

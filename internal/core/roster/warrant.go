@@ -131,8 +131,20 @@ func (r *Roster) CheckScope(c *Change) error {
 }
 
 // CheckDesks refuses a delegate's change to a device that is an admin's desk. Only agents apply this, since the log's rules are fixed.
-func (r *Roster) CheckDesks(c *Change) error {
-	subjects := c.Subjects()
+func (r *Roster) CheckDesks(c *Change) error { return r.checkDesks(c.Subjects()...) }
+
+// CheckRemoval is CheckScope and CheckDesks for the removal of one member. It is quick enough to ask of every member.
+func (r *Roster) CheckRemoval(g *Delegation, m *Member) error {
+	if _, err := (scope{r: r, Delegation: g}).place(m.Key, m.Name, r.placeOf(m), true); err != nil {
+		return fmt.Errorf("%w: %w", ErrUndelegated, err)
+	}
+	return r.checkDesks(m.Key)
+}
+
+func (r *Roster) checkDesks(subjects ...wire.Key) error {
+	if !slices.ContainsFunc(r.settings.Desks, func(d Desk) bool { return slices.Contains(subjects, d.Device) }) {
+		return nil
+	}
 	for _, admin := range slices.Concat(r.Authority().Admins, r.Authority().Incoming) {
 		for _, d := range r.settings.Desks {
 			if d.Admin == admin.Key && slices.Contains(subjects, d.Device) {
@@ -185,8 +197,11 @@ func (s scope) change(c *Change) error {
 // device judges a member, or what a removed device had.
 func (s scope) device(key wire.Key) (Place, error) {
 	p, known := s.r.Place(key)
+	return s.place(key, s.r.Label(key), p, known)
+}
+
+func (s scope) place(key wire.Key, name string, p Place, known bool) (Place, error) {
 	_, hub := s.r.Hub(key)
-	name := s.r.Label(key)
 	switch {
 	case !known || p.Successor != wire.Key{}:
 		return p, fmt.Errorf("%s is no member, and has no place to take", name)

@@ -197,12 +197,12 @@ func together(errs ...error) (all error) {
 
 // plan also says if the list may lack some leavers.
 func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
-	if err := y.recall(); err != nil {
-		return p, nil, err
-	}
+	recalled := sync.OnceValue(y.recall)
+	go func() { _ = recalled() }() // since that takes as long as all that is read meanwhile
+	defer func() { err = cmp.Or(recalled(), err) }()
 	list, err := y.source.read(ctx, y.app)
 	if err != nil {
-		y.unreachable = y.source.changesAsItIsRead()
+		y.unreachable = recalled() == nil && y.source.changesAsItIsRead()
 		return p, nil, err
 	}
 	if err := y.catchUp(ctx); err != nil {
@@ -222,7 +222,11 @@ func (y *staffSync) plan(ctx context.Context) (p staff.Plan, stale, err error) {
 	if err != nil {
 		return p, nil, err
 	}
-	mesh := staff.Mesh{Now: time.Now(), Devices: y.devices(), Removable: removable, Dismissals: dismissals, Given: givenIn(y.ledger)}
+	mesh := staff.Mesh{Now: time.Now(), Dismissals: dismissals, Given: givenIn(y.ledger)}
+	mesh.Devices, mesh.Removable = y.devices(removable)
+	if err := recalled(); err != nil {
+		return p, nil, err
+	}
 	p, err = staff.Compare(y.memory, list, mesh, y.limits)
 	if p.RestsOnAbsence && y.source.changesAsItIsRead() {
 		var again staff.List
@@ -287,13 +291,18 @@ func (y *staffSync) catchUp(ctx context.Context) error {
 	return y.refresh(ctx)
 }
 
-func (y *staffSync) devices() (all []staff.Device) {
+// devices returns the members, and what a check has said of each.
+func (y *staffSync) devices(check func(*roster.Member) error) ([]staff.Device, func(wire.Key) error) {
+	all, refusals := make([]staff.Device, 0, y.ledger.Roster().Len()), map[wire.Key]error{}
 	for m := range y.ledger.Roster().Scan() {
 		if !y.ledger.Barred(m.Key) {
 			all = append(all, staff.Device{Name: m.Name, Key: m.Key, Owner: m.Owner, Networks: m.Networks})
+			if err := check(m); err != nil {
+				refusals[m.Key] = err
+			}
 		}
 	}
-	return all
+	return all, func(key wire.Key) error { return refusals[key] }
 }
 
 func (y *staffSync) show(p staff.Plan) error {

@@ -21,7 +21,7 @@ import (
 const leaversReason = "the owner has left, by the staff directory"
 
 // removable returns a check that says why the delegate must not remove a leaver's device.
-func (y *staffSync) removable(ctx context.Context) (func(wire.Key) error, error) {
+func (y *staffSync) removable(ctx context.Context) (func(*roster.Member) error, error) {
 	status, err := y.svc.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -46,15 +46,13 @@ func (y *staffSync) removable(ctx context.Context) (func(wire.Key) error, error)
 	if !ok {
 		return nil, y.checkAdmin()
 	}
-	warrant := &roster.Warrant{Key: g.Key, Name: g.Name, Delegation: g.ID}
-	return func(key wire.Key) error {
-		if owner, changes := newOwners[key]; changes {
+	return func(m *roster.Member) error {
+		if owner, changes := newOwners[m.Key]; changes {
 			return fmt.Errorf("a change that gives it to %.40q waits", owner)
-		} else if key == status.Key {
+		} else if m.Key == status.Key {
 			return errors.New("this sync runs on it")
 		}
-		c := &roster.Change{Remove: []wire.Key{key}, Warrant: warrant}
-		if err := cmp.Or(r.CheckScope(c), r.CheckDesks(c)); err != nil {
+		if err := r.CheckRemoval(g, m); err != nil {
 			return errors.New(strings.TrimPrefix(err.Error(), roster.ErrUndelegated.Error()+": "))
 		}
 		return nil
@@ -171,7 +169,7 @@ func (y *staffSync) stillToGo(ctx context.Context, batch []staff.Finding) (keys 
 	}
 	for _, f := range batch {
 		m, stays := y.ledger.Roster().Member(f.Key)
-		if stays && m.Owner == f.Owner && !y.ledger.Barred(f.Key) && removable(f.Key) == nil {
+		if stays && m.Owner == f.Owner && !y.ledger.Barred(f.Key) && removable(m) == nil {
 			keys = append(keys, f.Key)
 		}
 	}

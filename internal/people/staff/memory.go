@@ -1,11 +1,16 @@
 package staff
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/base/wire"
 )
@@ -22,7 +27,7 @@ type Memory struct {
 	// At is when the last run was. It is zero in a memory of version 1.
 	At stamp `json:"at,omitempty"`
 	// Devices holds every device that has an owner.
-	Devices map[wire.Key]custody `json:"devices,omitempty"`
+	Devices map[wire.Key]custody `json:"-"`
 	// Noted holds the owners who are not among the staff, and whom a person has checked.
 	Noted []string `json:"checked,omitempty"`
 	// Withdrawn holds the ids of the requests that were taken back and could still be approved, with when each was made.
@@ -137,10 +142,24 @@ func memoryHeading(version int, body []byte) string {
 	return fmt.Sprintf("qmesh-staff %d %08x", version, crc32.ChecksumIEEE(body))
 }
 
-// Encode returns a line with a version and a checksum, and then JSON.
+// Encode returns a line with a version and a checksum, and then two lines of JSON. The second holds Devices, so that two processors can share the work.
 func (m Memory) Encode() ([]byte, error) {
-	body, err := json.Marshal(m)
+	var work errgroup.Group
+	var devices []byte
+	work.Go(func() (err error) { devices, err = json.Marshal(m.Devices); return err })
+	rest, err := json.Marshal(m)
+	err = errors.Join(err, work.Wait())
+	body := slices.Concat(rest, []byte("\n"), devices)
 	return append([]byte(memoryHeading(memoryVersion, body)+"\n"), body...), err
+}
+
+func (m *Memory) decode(body []byte) error {
+	var work errgroup.Group
+	rest, devices, _ := bytes.Cut(body, []byte("\n"))
+	if len(devices) > 0 { // version 1 has none
+		work.Go(func() error { return json.Unmarshal(devices, &m.Devices) })
+	}
+	return errors.Join(json.Unmarshal(rest, m), work.Wait())
 }
 
 // DecodeMemory is the inverse of Encode. Nil is the memory before the first run.
@@ -154,7 +173,7 @@ func DecodeMemory(data []byte) (m Memory, _ error) {
 	if _, err := fmt.Sscanf(heading, "qmesh-staff %d", &version); err == nil && version > memoryVersion {
 		return m, fmt.Errorf("%w: it is of version %d", wire.ErrNeedsUpgrade, version)
 	}
-	if version < 1 || heading != memoryHeading(version, body) || json.Unmarshal(body, &m) != nil {
+	if version < 1 || heading != memoryHeading(version, body) || m.decode(body) != nil {
 		return Memory{}, wire.ErrDamaged
 	}
 	if m.isVersion1() {
