@@ -51,7 +51,7 @@ func BenchmarkAccessAt9800Members(b *testing.B) {
 			until("ip route get 192.168.1.1 | grep -q qmesh0")()
 		}},
 		{"", func() {
-			m.Change("route", "remove", "gateway", "192.168.1.0/24")
+			m.Change("route", "remove", "gateway", "192.168.1.0/24", "--release")
 			m.Change("rules", "remove", "clinic", "any -> 192.168.1.0/24 any")
 		}},
 		{"an uplink that covers every member", func() {

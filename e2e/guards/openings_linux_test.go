@@ -383,7 +383,7 @@ func TestTheFenceDoesNotShrinkOnOlderKnowledge(t *testing.T) {
 			if strings.Contains(name, "watch") {
 				laptop.Up()
 			}
-			m.Change("route", "remove", "gateway", "192.168.1.0/24")
+			m.Change("route", "remove", "gateway", "192.168.1.0/24", "--release")
 			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "router")
 		})
 	}

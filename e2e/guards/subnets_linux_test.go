@@ -42,6 +42,6 @@ func TestALentGatewayMisleadsNoLaptopThatWasOff(t *testing.T) {
 		t.Errorf("%d packets for the moved subnet left in the clear", clear())
 	}
 
-	whileOff([]string{"edit", old.Name, heir.Name, "--leave", "imaging", "--join", "north"}, []string{"route", "remove", heir.Name, subnet})
+	whileOff([]string{"edit", old.Name, heir.Name, "--leave", "imaging", "--join", "north"}, []string{"route", "remove", heir.Name, subnet, "--release"})
 	awaitGreeter(t, laptop.Host, box, "router")
 }

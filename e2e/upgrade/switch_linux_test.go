@@ -48,7 +48,7 @@ func TestTheSwitchKeepsRoutedTransfersAndGuardsWhatMoved(t *testing.T) {
 	}
 	transfer.Advances(t)
 
-	m.Change("route", "remove", "heir", moved)
+	m.Change("route", "remove", "heir", moved, "--release")
 	awaitUnguarded(t, off, "192.168.2.9")
 	transfer.Advances(t)
 }

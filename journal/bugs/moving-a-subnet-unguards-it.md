@@ -6,4 +6,4 @@
 - **Fix.** `route add` takes the subnet from the old gateway in the same change.
 - **Cost.** A mistaken `route add` for a subnet in use is no longer refused. Its prompt lists the withdrawal.
 - **Test.** `admin_handover.txtar` in `internal/people/cli`.
-- **What is left.** `route remove` alone still releases the subnet, and a pair's subnet does not move this way. Keeping a withdrawn subnet guarded would cut its clinic off from its own LAN, since no gateway could prove it, and the log has no second step that releases it.
+- **What is left.** A pair's subnet does not move this way. `route remove` alone now [closes the subnet](route-remove-lifts-the-guards.md).

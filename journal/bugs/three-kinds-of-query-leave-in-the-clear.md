@@ -6,4 +6,4 @@
 - **Fix.** The tests are in the other order, zones with addresses in use come first, and `qmesh.internal` stays guarded.
 - **Cost.** More filter rules in a mesh with its own suffix.
 - **Test.** `TestTheOwnersWordTakesNoMeshAddressBeyondTheRouter`, `TestTheReverseZonesOfMembersComeFirst` and `TestTheFirstSuffixStaysGuarded` in `internal/device/host/netplan`.
-- **What is left.** Any other former suffix is released, since hiding public names is a reason to change it.
+- **What is left.** Other former suffixes were [guarded later](former-suffix-leaves-unguarded.md).

@@ -175,6 +175,7 @@ func (l *lister) edit(e roster.MemberEdit) {
 	each(l, "tag", e.Key, e.Tag)
 	each(l, "remove-route", e.Key, e.DropRoutes)
 	switch {
+	case e.Closes():
 	case e.Standby == nil:
 		each(l, "add-route", e.Key, e.AddRoutes)
 	case len(e.AddRoutes) == 0: // the pairing only says which pair ends

@@ -23,7 +23,9 @@ type Memory struct {
 	// that came to it from another clinic's gateway. They tell whose a connection of unknown age can be.
 	Used  []Use        `json:"used,omitempty"`
 	Moved []netip.Addr `json:"moved,omitempty"`
-	Since Since        `json:"since,omitzero"`
+	// Suffixes are the last that the mesh's names have had, apart from the default and those that are released.
+	Suffixes []string `json:"suffixes,omitempty"`
+	Since    Since    `json:"since,omitzero"`
 }
 
 // A Use is a clinic's subnet.
@@ -97,6 +99,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	last, memory := l, l.Memory
 	l = memory.Layout(v.Roster, v.Self)
 	l.recall(last)
+	l.Memory.Suffixes = keepSuffixes(memory.Suffixes, v.Roster)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
 		l.Memory.Subnets = memory.Subnets
@@ -109,14 +112,14 @@ func (l *Layout) next(v *view.View) *Layout {
 // A Claim is a subnet whose packets go through the tunnel or nowhere.
 type Claim struct {
 	End
-	// Vacant is true if Member only stands in for a removed gateway.
+	// Vacant is true if Member only stands in for a gateway that no longer routes it.
 	Vacant bool
 }
 
 // String names a claim's gateway and its clinic.
 func (c Claim) String() string {
 	if c.Vacant {
-		return fmt.Sprintf("%s (%s, removed)", c.Member.Name, c.Member.Networks[0])
+		return fmt.Sprintf("%s (%s, closed)", c.Member.Name, c.Member.Networks[0])
 	}
 	return fmt.Sprintf("%s (%s)", c.Member.Name, c.Member.Networks[0])
 }
@@ -164,12 +167,8 @@ func (l *Layout) claim(o outlook, memory Memory) {
 		}
 		l.Claims, l.Memory.Subnets = append(l.Claims, c), append(l.Memory.Subnets, Known{c.Member.Vacate(c.Hosts), known.ids[c.route()]})
 		if c.Vacant {
-			why := "was removed"
-			if l.Roster.Has(c.Member.Key) {
-				why = "could not keep it"
-			}
 			l.Warnings = append(l.Warnings, fmt.Sprintf("%s is closed, because its gateway %s %s: the admins can reassign it with 'qmesh route add', "+
-				"or release it with 'qmesh route remove %[2]s %[1]s'", c.Hosts, c.Member.Name, why))
+				"or release it with 'qmesh route remove %[2]s %[1]s --release'", c.Hosts, c.Member.Name, whyClosed(l.Roster, c.End)))
 			continue
 		}
 		if alias, ok := l.Roster.Alias(c.Member, c.Hosts); ok {
@@ -183,6 +182,14 @@ func (l *Layout) claim(o outlook, memory Memory) {
 	for _, subnet := range l.Subnets() {
 		l.Warnings = append(l.Warnings, l.contest.meaning(subnet).warnings(l.Roster)...)
 	}
+}
+
+// whyClosed says what has become of a closed subnet's gateway.
+func whyClosed(r *roster.Roster, subnet End) string {
+	if r.Has(subnet.Member.Key) {
+		return "no longer routes it"
+	}
+	return "was removed"
 }
 
 // lead returns the subnets to which plain addresses lead under a contest. This device's own need no rule for that, but only no rival.

@@ -99,7 +99,7 @@ func (e *Explanation) locate(v *view.View, name, other string) (end End, refusal
 		return end, ""
 	}
 	if end, closed := layout.Vacancy(address); closed {
-		return end, fmt.Sprintf("%s is closed, because its gateway, %s, was removed", end.Hosts, end.Member.Name)
+		return end, fmt.Sprintf("%s is closed, because its gateway, %s, %s", end.Hosts, end.Member.Name, whyClosed(v.Roster, end))
 	}
 	if text := layout.Ambiguity(address); text != "" {
 		return End{}, text

@@ -73,6 +73,9 @@ func (h *history) propose() (i intent) {
 		i.Edit, i.heir = []roster.MemberEdit{{Key: a, DropRoutes: routes}, {Key: b, AddRoutes: wider}}, b
 	case "release":
 		i.Edit, i.releases = []roster.MemberEdit{{Key: a, DropRoutes: routes}}, roster.Route{Gateway: a, Hosts: hosts}
+		if r.Format() >= roster.SubnetFormat && len(h.told)%3 == 0 {
+			kind, i.Edit, i.releases = "close", []roster.MemberEdit{roster.Closing(a, routes)}, roster.Route{}
+		}
 	case "move":
 		i.Edit = []roster.MemberEdit{{Key: a, Leave: place.Networks, Join: network}}
 	case "join":

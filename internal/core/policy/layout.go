@@ -67,7 +67,7 @@ func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
 // holdsFor reports whether laying out another roster would give the same. It does for most entries,
 // which add, remove or edit some other device that has no routes.
 func (l *Layout) holdsFor(r *roster.Roster, self wire.Key) bool {
-	if !l.steady || l.Self != self || r.Format() != l.Roster.Format() {
+	if !l.steady || l.Self != self || r.Format() != l.Roster.Format() || r.Suffix() != l.Roster.Suffix() {
 		return false
 	}
 	old := l.Roster

@@ -237,7 +237,11 @@ func (l *Layout) Witnesses() iter.Seq2[Claim, *roster.Member] {
 	return func(yield func(Claim, *roster.Member) bool) {
 		for _, c := range l.Claims {
 			standby, paired := l.Roster.Standby(c.Member.Key)
-			if !yield(c, c.Member) || paired && !yield(c, standby) {
+			gateway, member := l.Roster.Member(c.Member.Key) // a closed subnet's claim has only a stand-in
+			if !member {
+				gateway = c.Member
+			}
+			if !yield(c, gateway) || paired && !yield(c, standby) {
 				return
 			}
 		}

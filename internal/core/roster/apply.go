@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/secret"
@@ -21,7 +20,13 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 // Continue is Apply for the rest of an entry, whose earlier changes have made r.
 // A change of admins is measured from judges, the admins who sign that entry.
 func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, problems []error) {
-	return r.newDraft().applyAll(judges, changes)
+	next, problems = r.newDraft().applyAll(judges, changes)
+	return next, withoutClosings(problems, changes)
+}
+
+// Enter is Apply with every problem that the entry must note, including those that lose nothing.
+func (r *Roster) Enter(changes ...Change) (next *Roster, problems []error) {
+	return r.newDraft().applyAll(r.Authority(), changes)
 }
 
 // Replay is a quicker Apply for changes whose outcome is known: it reports whether they give the roster with a root.
@@ -162,22 +167,6 @@ func (d *draft) rotate(e *secret.Envelope) error {
 		return err
 	}
 	d.settings.Rotations = secret.Rotate(d.settings.Rotations, *e)
-	return nil
-}
-
-func (d *draft) changeSuffix(suffix string) error {
-	if suffix == "" {
-		return nil
-	}
-	if len(suffix) > 2*MaxName-1 { // leaves room for a device and a network in 253 bytes
-		return fmt.Errorf("%w: longer than %d bytes", ErrLimit, 2*MaxName-1)
-	}
-	for label := range strings.SplitSeq(suffix, ".") {
-		if err := CheckName(label); err != nil {
-			return err
-		}
-	}
-	d.settings.Suffix = suffix
 	return nil
 }
 

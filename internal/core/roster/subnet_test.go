@@ -45,6 +45,34 @@ func TestASubnetKeepsItsIDUntilItIsReleased(t *testing.T) {
 	wantOnlySubnet(t, inTurn(released, editing(released, "bystander", roster.MemberEdit{AddRoutes: pairSubnet})), r.LastSubnet()+1, "bystander", roster.Routed)
 }
 
+func TestAClosingWithdrawsARouteAndReleasesNothingWhateverItRacesWith(t *testing.T) {
+	r := pairedCoop(t, roster.SubnetFormat)
+	closing := editing(r, "first", roster.Closing(key("first"), pairSubnet))
+	for name, rival := range map[string]roster.Change{
+		"nothing": {}, "itself": closing, "a removal": removing("first"), "both removals": removing("first", "spare"),
+		"a replacement": swapping("first", "heir"), "the same route": editing(r, "first", roster.MemberEdit{AddRoutes: pairSubnet}),
+	} {
+		for _, order := range [][]roster.Change{{closing, rival}, {rival, closing}} {
+			after := inTurn(r, order...)
+			routed := slices.ContainsFunc(after.Routers(), func(m *roster.Member) bool { return m.In("d") })
+			if routed || len(after.ReleasedSince(r)) > 0 || len(after.Closed()) != 1 {
+				t.Errorf("beside %s, the subnets are %+v", name, after.Subnets())
+			}
+		}
+	}
+	closed := apply(t, r, closing)
+	if _, noted := r.Enter(closing); len(noted) != 1 {
+		t.Errorf("the entry notes %v, where release 9ee9c0cb wants one note", noted)
+	}
+	if first, _ := closed.Member(key("first")); !slices.Equal(closed.Hosted(first), pairSubnet) {
+		t.Error("its gateway cannot prove the LAN")
+	}
+	moved := apply(t, closed, editing(closed, "first", roster.MemberEdit{Leave: []string{"d"}, Join: []string{"e"}}))
+	if first, _ := moved.Member(key("first")); len(moved.Hosted(first)) > 0 {
+		t.Error("its gateway would prove another clinic's LAN")
+	}
+}
+
 func TestAHandoverWhoseSecondHalfIsOverruledLeavesTheSubnetWhereItWas(t *testing.T) {
 	r := apply(t, roster.Empty(), roster.Change{
 		Format: roster.SubnetFormat, Add: []roster.Member{member("old", "d"), member("heir", "d")},

@@ -159,7 +159,7 @@ func (r *Roster) CheckReopening(c Change) error {
 	}
 	for _, v := range closed {
 		if slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.Range.Overlaps(v.Subnet) }) {
-			return fmt.Errorf("%w: the range overlaps %s, which is closed since %s was removed: choose another, or first release it with 'qmesh route remove %[3]s %[2]s'",
+			return fmt.Errorf("%w: the range overlaps %s, which %s has left closed: choose another, or first release it with 'qmesh route remove %[3]s %[2]s --release'",
 				ErrTaken, v.Subnet, r.Label(v.Gateway))
 		}
 	}
@@ -177,8 +177,8 @@ func (r *Roster) CheckReopening(c Change) error {
 		moved := Member{Routes: old.Routes, Networks: m.Networks}
 		for _, v := range closed {
 			if v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {
-				return fmt.Errorf("%w: %s is closed since %s was removed, and this would lead it to the machines behind %s: "+
-					"if that is meant, first release it with 'qmesh route remove %[3]s %[2]s'", ErrInvalid, v.Subnet, r.Label(v.Gateway), m.Name)
+				return fmt.Errorf("%w: %s is closed since %s stopped routing it, and this would lead it to the machines behind %s: "+
+					"if that is meant, first release it with 'qmesh route remove %[3]s %[2]s --release'", ErrInvalid, v.Subnet, r.Label(v.Gateway), m.Name)
 			}
 		}
 	}

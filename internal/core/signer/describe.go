@@ -245,6 +245,9 @@ func (d *describer) network(edit roster.NetworkEdit) {
 	case edit.EditsRules():
 	case edit.Rules == nil && !edit.Range.IsValid() && edit.Name != "":
 		d.say("create %s", where)
+		if roster.ReleasesASuffix(edit.Name) {
+			d.say("so let queries for names under that former suffix leave unencrypted")
+		}
 	case edit.Rules == nil:
 	default:
 		d.say("replace the rules of %s", where)
@@ -281,6 +284,9 @@ func (d *describer) add(m roster.Member, replaces wire.Key) {
 }
 
 func (d *describer) edit(e roster.MemberEdit) {
+	if e.Closes() {
+		e.AddRoutes = nil
+	}
 	if p := e.Standby; p != nil && len(e.AddRoutes) > 0 {
 		d.say("make %s the standby of %s, for %s and its phones, at the shared address %s", d.device(e.Key), d.device(p.Gateway), list(e.AddRoutes), list(p.Shared))
 		e.AddRoutes = nil

@@ -39,6 +39,9 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 			return nil, nil, fmt.Errorf("%w: entry %d has a note on no change", chain.ErrInvalid, e.Header.Position)
 		}
 		deed := &deeds[note.Change]
+		if note.OfClosing(&deed.Change) {
+			continue
+		}
 		deed.Lines, deed.Notes = append(deed.Lines, DescribeNote(r, note)...), append(deed.Notes, note)
 		deed.Amended = deed.Amended || !note.RemovedTwice() && note.Reason != roster.ErrOverrules
 		if note.Reason == roster.ErrCancelled || len(note.Part.DropAdmins) > 0 {

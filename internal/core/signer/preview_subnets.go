@@ -15,6 +15,7 @@ import (
 func (p *previewer) subnets() {
 	p.pairs()
 	p.releases()
+	p.suffix()
 	var slight int
 	for _, move := range policy.Moves(p.before, p.after) {
 		if move.Grave {
@@ -62,12 +63,28 @@ func (p *previewer) releases() {
 	if released != nil {
 		p.say("devices stop guarding %s, and may then send there unencrypted", some(released))
 	}
+	for _, v := range p.after.Closed() {
+		if p.after.Has(v.Gateway) && !slices.ContainsFunc(p.before.Closed(), v.Same) {
+			p.say("away from its own LAN, devices refuse to send to %s, until 'qmesh route add' reassigns it or 'qmesh route remove --release' frees its numbers", p.behind(v.Route()))
+		}
+	}
 	if untraced != nil {
-		p.say("devices that knew %s go on guarding those numbers, which another gateway has: if they were released, say so with 'qmesh route remove' once this is accepted", some(untraced))
+		p.say("devices that knew %s go on guarding those numbers, which another gateway has: if they were released, say so with 'qmesh route remove --release' once this is accepted", some(untraced))
 	}
 	if kept != nil {
 		p.say("WARNING: a log in format %d cannot release %s, so devices go on guarding it, and lose a LAN with those numbers: run 'qmesh set format %d' first",
 			p.after.Format(), some(kept), roster.SubnetFormat)
+	}
+}
+
+// suffix says what becomes of the names under one that the change replaces.
+func (p *previewer) suffix() {
+	switch former := p.before.Suffix(); {
+	case former == p.after.Suffix(), former == roster.DefaultSuffix:
+	case p.after.ReleasedSuffix(former):
+		p.say("WARNING: .%s has been released before, so queries for its names may then leave unencrypted", former)
+	default:
+		p.say("devices go on keeping names under .%s from other name servers, until 'qmesh set suffix %[1]s --release'", former)
 	}
 }
 

@@ -16,7 +16,7 @@ func (b *board) endsAPairTooSoon(item Item, q *queue) error {
 	if len(drops) == 0 || item.fresh { // it may be proposed, and wait
 		return nil
 	}
-	adds := func(e roster.MemberEdit) bool { return len(e.AddRoutes) > 0 }
+	adds := func(e roster.MemberEdit) bool { return len(e.AddRoutes) > 0 && !e.Closes() }
 	for _, other := range q.alongside(item) {
 		if !slices.ContainsFunc(other.Change().Edit, adds) {
 			continue

@@ -270,6 +270,20 @@ func (a *app) setCommand() *cobra.Command {
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})
 	addresses.Flags().StringVar(&network, "network", "", "only for devices whose home is this `NET`work")
+	var release bool
+	suffix := a.proposing(&cobra.Command{
+		Use: "suffix SUFFIX", Short: "Propose the end of every device's DNS name", Args: operands("SUFFIX"),
+		Example: "  qmesh set suffix mesh.internal --key admin1.key",
+	}, func(r *roster.Roster, args []string) (roster.Change, error) {
+		switch {
+		case !release:
+			return roster.Change{Suffix: args[0]}, nil
+		case args[0] == r.Suffix(), args[0] == roster.DefaultSuffix:
+			return roster.Change{}, fmt.Errorf("%w: the present suffix and %s are always guarded", roster.ErrInvalid, roster.DefaultSuffix)
+		}
+		return roster.SuffixRelease(args[0]), roster.CheckSuffix(args[0])
+	})
+	suffix.Flags().BoolVar(&release, "release", false, "stop guarding this former suffix, so that any name server may be asked for its names")
 	return family("set", "Propose a quorum, M, lease length, quarantine, panel, address range, DNS suffix or format", "",
 		member("quorum {K|default}", "Propose how many admins a change needs; always a majority", "6",
 			func(value string) (c roster.Change, err error) {
@@ -289,9 +303,7 @@ func (a *app) setCommand() *cobra.Command {
 				return c, err
 			}),
 		addresses, a.quarantineCommand(), a.panelCommand(),
-		a.formatCommand(),
-		member("suffix SUFFIX", "Propose the end of every device's DNS name", "mesh.internal",
-			func(value string) (roster.Change, error) { return roster.Change{Suffix: value}, nil }))
+		a.formatCommand(), suffix)
 }
 
 func parseThreshold(value string) (*int, error) {

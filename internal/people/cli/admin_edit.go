@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 func (a *app) editCommand() *cobra.Command {
@@ -154,6 +155,33 @@ func absorbers(saved *roster.Roster, gateway *roster.Member, dropped []netip.Pre
 	return wider, nil
 }
 
+// withdrawal completes an edit that takes routes from a member. Their subnets stay guarded unless the admin releases them.
+// A log before SubnetFormat releases nothing, and has no closing.
+func (s *sitting) withdrawal(r *roster.Roster, m *roster.Member, edit roster.MemberEdit, release bool) (_ roster.MemberEdit, err error) {
+	if edit.Standby, err = s.retirement(r, m, edit.DropRoutes); err != nil {
+		return edit, err
+	}
+	untraced := func(hosts netip.Prefix) bool { // which an older log had withdrawn, so that this is the second step
+		at := lists.Filter(r.Subnets(), func(s roster.Subnet) bool { return s.Route() == roster.Route{Gateway: m.Key, Hosts: hosts} })
+		return len(at) > 0 && lists.Every(at, func(s roster.Subnet) bool { return s.State == roster.Untraced })
+	}
+	switch {
+	case edit.Standby != nil && release:
+		return edit, withNext(fmt.Errorf("%s only stands by for those subnets", m.Name), "to release them, name their gateway")
+	case edit.Standby != nil:
+		return edit, nil
+	case release || r.Format() < roster.SubnetFormat || lists.Every(edit.DropRoutes, untraced):
+		edit.AddRoutes, err = absorbers(s.view.Saved(), m, edit.DropRoutes)
+		return edit, err
+	}
+	accepted, _ := s.ledger.Roster().Place(m.Key)
+	if closed := lists.Without(edit.DropRoutes, slices.Concat(m.Routes, accepted.Routes)); len(closed) > 0 {
+		return edit, withNext(fmt.Errorf("%w: %s is withdrawn already, and devices still guard it", signer.ErrNoEffect, closed[0]),
+			"add --release once no program sends there, since devices may then do so unencrypted")
+	}
+	return roster.Closing(m.Key, edit.DropRoutes), nil
+}
+
 // retirement checks that a member has some routes, has left them guarded, or stands by for them. For a standby it returns the mark of a retirement.
 // A promotion counts only once it is accepted, since until then the other admins are shown a standby.
 func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.Prefix) (*roster.Pairing, error) {
@@ -168,7 +196,7 @@ func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.
 }
 
 func (a *app) routeCommand() *cobra.Command {
-	var standby bool
+	var standby, release bool
 	var addresses []string
 	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) (cmd *cobra.Command) {
 		return a.proposingAt(&cobra.Command{
@@ -191,8 +219,11 @@ func (a *app) routeCommand() *cobra.Command {
 			case member && standby:
 				edit.Standby, err = s.pairing(cmd.Context(), r, m, subnets, addresses)
 			case member && edit.DropRoutes != nil:
-				if edit.Standby, err = s.retirement(r, m, edit.DropRoutes); edit.Standby == nil && err == nil {
-					edit.AddRoutes, err = absorbers(s.view.Saved(), m, edit.DropRoutes)
+				edit, err = s.withdrawal(r, m, edit, release)
+				return roster.Change{Edit: []roster.MemberEdit{edit}}, err
+			case edit.DropRoutes != nil && !release && s.ledger.Roster().Has(edit.Key): // its removal only waits, so this is no second step
+				if r.Format() >= roster.SubnetFormat {
+					edit = roster.Closing(edit.Key, edit.DropRoutes)
 				}
 			}
 			return roster.Change{Edit: append(handOver(r, edit), edit)}, err
@@ -202,10 +233,15 @@ func (a *app) routeCommand() *cobra.Command {
 	add.Example += "\n  qmesh route add clinic-a-spare 192.168.10.0/24 --standby --key admin1.key"
 	add.Flags().BoolVar(&standby, "standby", false, "carry the subnets and phones of their present gateway whenever that fails")
 	add.Flags().StringSliceVar(&addresses, "address", nil, "the LAN `ADDRESS` that moves between the two; repeatable (default: the gateway's present one)")
+	remove := member("remove", "Propose withdrawing routes, or releasing their subnets", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p })
+	remove.Long = `Propose withdrawing routes. Their subnets are then closed: away from that LAN, devices
+refuse to send there. --release ends that. A removed gateway's subnets are closed
+already, so for those this command is the release.`
+	remove.Flags().BoolVar(&release, "release", false, "stop guarding the subnets, so that devices may send there unencrypted")
 	return family("route", "Propose subnet routes, for machines that can run nothing",
 		`Let the members of a gateway's networks reach machines behind it, such as imaging
 boxes. Clinics may use the same numbers: each subnet also gets a range that is unique
 in the mesh, and each machine a name such as 192-168-10-9.clinic-a.qmesh.internal.
 "qmesh devices" lists the routes in force, with their unique ranges.`,
-		add, member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
+		add, remove)
 }

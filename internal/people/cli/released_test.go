@@ -25,7 +25,8 @@ func TestUpgradeOfALogInFormat3(t *testing.T) {
 }
 
 func TestBesideThePreviousRelease(t *testing.T) {
-	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-codes.txtar", "testdata/going-back.txtar")
+	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar", "testdata/mixed-codes.txtar", "testdata/going-back.txtar",
+		"testdata/mixed-closing.txtar")
 }
 
 func TestUpgradeOfALogInFormat5(t *testing.T) {

@@ -52,7 +52,7 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 		}
 		l := k.Layout()
 		self, ok := l.Roster.Member(l.Self)
-		serves := ok && len(l.Roster.Principal(self).Routes) > 0
+		serves := ok && len(l.Roster.Hosted(self)) > 0
 		if !serves {
 			witness.stop()
 			witness = nil
@@ -81,7 +81,7 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 
 func (k *Keeper) save(l *policy.Layout) error {
 	next := State{Version: fenceVersion, Phones: k.Phones(l.Roster), Stamps: k.Stamps()}
-	if len(l.Memory.Subnets)+len(l.Memory.Used) > 0 {
+	if len(l.Memory.Subnets)+len(l.Memory.Used)+len(l.Memory.Suffixes) > 0 {
 		next.Memory = l.Memory
 	}
 	if k.Host != nil {

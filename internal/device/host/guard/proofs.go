@@ -165,5 +165,7 @@ func prove(asker *onlink.Asker, known netplan.Learned, l *policy.Layout, v *view
 
 // vouches reports whether a claim's gateway or standby may say where its hosts are.
 func vouches(c policy.Claim, witness wire.Key, l *policy.Layout, v *view.View) bool {
-	return !c.Vacant && !v.IsBarred(witness) && !l.Shadowed(c)
+	m, member := l.Roster.Member(witness)
+	hosts := !c.Vacant || member && slices.Contains(l.Roster.Hosted(m), c.Hosts)
+	return hosts && !v.IsBarred(witness) && !l.Shadowed(c)
 }

@@ -46,6 +46,15 @@ func (w *Ways) served() []netip.Prefix {
 	return nil
 }
 
+// hosted adds the closed subnets whose LANs it proves.
+func (w *Ways) hosted() []netip.Prefix {
+	v := w.view()
+	if self, ok := v.Member(v.Self); ok {
+		return v.Roster.Hosted(self)
+	}
+	return nil
+}
+
 // Follow ends the ways whose links have been deleted, and returns a warning for each subnet that no link leads to.
 func (w *Ways) Follow() (warnings []string) {
 	w.mu.Lock()
@@ -138,7 +147,7 @@ func (w *Ways) besideOwn(own netip.Addr, link int) bool {
 
 // link returns no link for an address of this machine.
 func (w *Ways) link(host netip.Addr) (netplan.Link, error) {
-	route, served := routeTo(host), w.served()
+	route, served := routeTo(host), w.hosted()
 	if route.Own == host {
 		return netplan.Link{}, nil
 	}

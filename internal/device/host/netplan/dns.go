@@ -10,7 +10,6 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/policy"
-	"qmesh/internal/core/roster"
 )
 
 // keepNameServers opens DNS to a fenced address only on the owner's word, or at the clinic. The
@@ -60,7 +59,7 @@ func (p *Plan) withhold(server netip.Addr, s Situation) {
 func (p *Plan) search(domains []string) {
 	const longestName = 253
 	for _, domain := range domains {
-		if name := p.Suffix + "." + domain; p.Suffix != "" && !Within(domain, p.Suffix) && len(name) <= longestName {
+		if name := p.Suffix + "." + domain; p.Suffix != "" && !policy.Within(domain, p.Suffix) && len(name) <= longestName {
 			p.Searched = append(p.Searched, name)
 		}
 	}
@@ -69,9 +68,6 @@ func (p *Plan) search(domains []string) {
 			"To end that, give the mesh a suffix of two labels with 'qmesh set suffix'", p.Searched[0])
 	}
 }
-
-// Within reports whether a name is a domain, or lies under it.
-func Within(name, suffix string) bool { return strings.HasSuffix("."+name, "."+suffix) }
 
 // maxReverse keeps a link's domains within the 256 that systemd-resolved allows.
 const maxReverse = 224
@@ -104,16 +100,23 @@ func (p Plan) MeshNames() []string {
 	if p.Suffix == "" {
 		return nil
 	}
-	if strings.Contains(p.Suffix, ".") {
-		return append([]string{p.Suffix}, p.FormerSuffixes()...)
+	marks := func(suffix string) string {
+		if strings.Contains(suffix, ".") {
+			return suffix
+		}
+		return suffix + "."
 	}
-	return slices.Concat([]string{p.Suffix + "."}, p.Searched, p.FormerSuffixes())
+	names := []string{marks(p.Suffix)}
+	if !strings.Contains(p.Suffix, ".") {
+		names = append(names, p.Searched...)
+	}
+	return append(names, lists.Map(p.FormerSuffixes(), marks)...)
 }
 
-// FormerSuffixes returns the suffix that every mesh begins with, once it has another. Programs may still use it, and it is nobody else's.
+// FormerSuffixes returns those that programs may still use.
 func (p Plan) FormerSuffixes() []string {
-	if p.Suffix == "" || Within(roster.DefaultSuffix, p.Suffix) {
+	if p.Suffix == "" {
 		return nil
 	}
-	return []string{roster.DefaultSuffix}
+	return policy.FormerSuffixes(p.Suffix, p.Suffixes)
 }

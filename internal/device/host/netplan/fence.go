@@ -21,6 +21,8 @@ type Fence struct {
 	Resolver netip.Addr    `json:"resolver,omitzero"`
 	Suffix   string        `json:"suffix,omitempty"`
 	Pools    []roster.Pool `json:"pools,omitempty"`
+	// Suffixes are as in policy.Memory.
+	Suffixes []string `json:"suffixes,omitempty"`
 	// Unsure is true if no invitation has named the Pools either, so that they are only the usual ones.
 	Unsure bool `json:"unsure,omitempty"`
 	// Lifted is true if the daemon last ran in userspace, where it has no guards.
@@ -28,6 +30,8 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
+	// Closed are those that it has stopped serving. It still proves their LANs.
+	Closed []netip.Prefix `json:"closed,omitempty"`
 	// Crossings are as in Behind.
 	Crossings []policy.Crossing `json:"crossings,omitempty"`
 	Since     policy.Since      `json:"since,omitzero"`
@@ -99,8 +103,9 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: l.Roster.Principal(self).Routes, Since: f.Since, Learned: f.Learned,
-		Crossings: l.Crossings(),
+		Crossings: l.Crossings(), Suffixes: l.Memory.Suffixes,
 	}
+	next.Closed = append(next.Closed, l.Roster.Hosted(self)[len(next.Served):]...)
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
 		if !l.Holds(c.End) && !seen[c.Hosts] {
@@ -171,7 +176,7 @@ func (f Fence) Extent() *bart.Lite {
 	for _, subnet := range f.Subnets {
 		extent.Insert(subnet.Hosts)
 	}
-	for _, served := range f.Served {
+	for _, served := range slices.Concat(f.Served, f.Closed) {
 		extent.Insert(served)
 	}
 	return extent

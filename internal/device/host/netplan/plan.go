@@ -46,6 +46,8 @@ type Plan struct {
 	Served  []netip.Prefix
 	Reaches []Reach
 	Behind  Behind
+	// closed are the Reaches of the Fence's Closed.
+	closed []Reach
 	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
 	Onward []netip.Addr
 	// Returns lead answers to the mesh's addresses back through the gateway, and Outward are the routers that must not get those. Both last as Proved does.
@@ -72,6 +74,8 @@ type Plan struct {
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
+	// Suffixes are the Fence's.
+	Suffixes []string
 	// Searched are Suffix with each search domain after it, and Reverse the zones of Ranges in in-addr.arpa.
 	Searched, Reverse []string
 	// Spare is the mesh address before the resolver's, which nobody has.
@@ -141,7 +145,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	fenced, ranges := f.enclose(n)
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
-		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
+		Resolver: f.Resolver, Suffix: f.Suffix, Suffixes: f.Suffixes, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
 		Served: f.Served, Obstacles: unproved.Obstacles, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
@@ -178,6 +182,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.serve(n, s.Settings.Subnets)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
 	p.keepBehind(behind)
+	p.closed = serving(f.Closed, n, s.Settings.Subnets).Reaches
 	if p.Unsure {
 		p.Nearby = n.nearby()
 		p.warn("this device does not know the mesh's addresses yet, so it forwards nothing by its default route, and opens nothing to a private address there. " +

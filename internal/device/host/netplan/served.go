@@ -123,7 +123,11 @@ func (p Plan) LeadsTo(link int, hosts netip.Prefix) bool {
 
 // IsHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) IsHome(link int, hosts netip.Prefix) bool {
-	for _, r := range p.Behind.Reaches {
+	return isHome(p.Behind.Reaches, link, hosts) || isHome(p.closed, link, hosts)
+}
+
+func isHome(reaches []Reach, link int, hosts netip.Prefix) bool {
+	for _, r := range reaches {
 		if !r.Hosts.Overlaps(hosts) || r.Hosts.IsSingleIP() && r.Hosts != hosts {
 			continue
 		}

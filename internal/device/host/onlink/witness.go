@@ -64,7 +64,7 @@ func (q question) concerns(v *view.View) (asker wire.Key, ok bool) {
 	if !admitted || !known || v.IsBarred(m.Key) || v.IsSuspended(m.Key) {
 		return asker, false
 	}
-	return m.Key, self.Addr == q.Gateway && slices.ContainsFunc(v.Roster.Principal(self).Routes, q.Hosts.Overlaps)
+	return m.Key, self.Addr == q.Gateway && slices.ContainsFunc(v.Roster.Hosted(self), q.Hosts.Overlaps)
 }
 
 // reaches reports whether this machine itself looks for all the hosts on a link. An uplink may be

@@ -9,7 +9,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"qmesh/internal/base/command"
-	"qmesh/internal/device/host/netplan"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/network/netmon"
 )
 
@@ -37,7 +37,7 @@ func linkDomains() map[string][]string {
 
 func inside(suffix string) func(domain string) bool {
 	return func(domain string) bool {
-		return netplan.Within(strings.ToLower(strings.TrimPrefix(domain, "~")), suffix)
+		return policy.Within(strings.ToLower(strings.TrimPrefix(domain, "~")), suffix)
 	}
 }
 

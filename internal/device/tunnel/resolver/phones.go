@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
+	dns "golang.org/x/net/dns/dnsmessage"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"qmesh/internal/base/wire"
@@ -127,13 +129,22 @@ func (r *ForPhones) answer(phone wire.Key, network string, query []byte) []byte 
 		return nil
 	}
 	answer[3] |= recursionFlag
-	if _, member := asPhone.Member(phone); !member || !refused(answer) {
+	if _, member := asPhone.Member(phone); !member || !refused(answer) || r.formerName(query) {
 		return answer
 	}
 	if r.crowded(phone) {
 		return nil
 	}
 	return forward(r.ctx, asPhone.Roster, network, query, answer)
+}
+
+// formerName reports whether a query is for what was once a mesh name, which no other server may see.
+func (r *ForPhones) formerName(query []byte) bool {
+	var p dns.Parser
+	_, _ = p.Start(query) // it has been read once
+	q, _ := p.Question()
+	l, name := r.filter.Layout(), strings.ToLower(strings.TrimSuffix(q.Name.String(), "."))
+	return slices.ContainsFunc(policy.FormerSuffixes(l.Roster.Suffix(), l.Memory.Suffixes), func(suffix string) bool { return policy.Within(name, suffix) })
 }
 
 // crowded keeps a quarter of the places for the mesh's names, which wait for no other server.

@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/names"
 	"qmesh/internal/device/tunnel/filter"
@@ -27,6 +28,20 @@ func query(from netip.Addr, name string) []byte {
 	header.UDP(body).Encode(&header.UDPFields{SrcPort: 1000, DstPort: names.Port, Length: uint16(len(body))})
 	copy(body[header.UDPMinimumSize:], message)
 	return buf[ippacket.Headroom:]
+}
+
+func TestAPhonesQueryUnderAFormerSuffixGoesToNoOtherServerUntilThatIsReleased(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 2)})
+	v := &view.View{}
+	r := NewForPhones(t.Context(), &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return v }, Clock: clock.System{}}, Gateway, nil)
+	asked := header.UDP(header.IPv4(query(HubAddresses[1], "scanner.clinic-1.First.example.")).Payload()).Payload()
+	for i, c := range []roster.Change{{Suffix: "first.example"}, {Suffix: "second.example"}, roster.SuffixRelease("first.example")} {
+		org.Append(org.Change(c))
+		v = &view.View{Self: org.Key("clinic-1-gateway"), Roster: org.Head.Roster, Position: org.Head.Header.Position}
+		if kept := r.formerName(asked); kept != (i == 1) {
+			t.Errorf("after change %d it is kept in: %t", i+1, kept)
+		}
+	}
 }
 
 func TestAPhoneIsToldOnlyTheNamesThatItMaySee(t *testing.T) {
