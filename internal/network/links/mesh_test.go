@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/clock/clocktest"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/roster"
@@ -107,7 +108,7 @@ func (l *lan) lose(lost func(from, to *host, packet []byte) bool) {
 func (h *host) start() {
 	v := &view.View{Self: h.key, Roster: h.lan.roster}
 	current := func() *view.View { return v }
-	config := transport.Config{Key: h.private, Listen: h.addr, View: current, Network: h, Hints: h.lan.hints}
+	config := transport.Config{Key: h.private, Listen: h.addr, View: current, Network: h, Hints: h.lan.hints, Clock: clocktest.New()}
 	if i := slices.IndexFunc(config.Hints, func(hint directory.Hint) bool { return hint.Key == h.key }); i >= 0 {
 		config.Advertise = config.Hints[i].Addrs
 	}

@@ -6,20 +6,22 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/base/clock"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/proof/lab/wan"
 )
 
 func TestASearchResendsNoTunnelPacketFromBeforeALapse(t *testing.T) {
-	t.Parallel() // in real time, since leases go by the system's clock
+	inVirtualTime(t, searchAfterALapse)
+}
+
+func searchAfterALapse(t *testing.T) {
 	m := newMesh(t, []wan.Site{{}}, spec{voucher: true}, spec{})
 	to, from := m.devices[0], m.devices[1]
 	to.tap.dropIf(func([]byte) bool { return true })
 	from.tap.dropIf(func([]byte) bool { return true })
 	send := func(lease time.Duration, mark byte) []byte {
 		v := *from.view.Load()
-		v.LeaseEnd = clock.System{}.Now().Boot + lease
+		v.LeaseEnd = from.config.Clock.Now().Boot + lease
 		from.view.Store(&v)
 		data := append([]byte{4, 0, 0, 0}, bytes.Repeat([]byte{mark}, 60)...)
 		from.SendTunnel(packet.Remote{Key: to.key}, 0, data)

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"qmesh/internal/base/clock/clocktest"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -109,7 +110,7 @@ func newMesh(t *testing.T, sites []wan.Site, specs ...spec) *mesh {
 	for i, s := range specs {
 		d := &device{index: i, site: s.site, key: keyOf(i).Public(), inbox: map[string]wire.Key{}, tap: &tap{Network: w.AttachInMemory(i)}}
 		d.view.Store(&view.View{Self: d.key, Roster: members})
-		d.config = transport.Config{Key: keyOf(i), Log: testLog, Listen: wan.Listen, View: d.view.Load, Network: d.tap, Save: d.save}
+		d.config = transport.Config{Key: keyOf(i), Log: testLog, Listen: wan.Listen, View: d.view.Load, Network: d.tap, Save: d.save, Clock: clocktest.New()}
 		if s.voucher && sites[s.site].NAT == wan.Public {
 			d.config.Advertise = []string{w.Endpoint(i).String()}
 			if s.advertise != "" {

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"qmesh/internal/base/clock"
+	"qmesh/internal/base/clock/clocktest"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
@@ -120,13 +120,6 @@ func (s slowSocket) Send(data []byte, to netip.AddrPort) {
 	})
 }
 
-type bubbleClock struct {
-	clock.System
-	began time.Time
-}
-
-func (c bubbleClock) Now() clock.Time { return clock.Time{Wall: time.Now(), Boot: time.Since(c.began)} }
-
 func newCrowd(t *testing.T, seed uint64, sites, each int) *crowd {
 	c, specs := &crowd{began: time.Now(), rng: rand.New(rand.NewPCG(seed, 0)), ailing: map[[2]int]ailment{}}, []spec{}
 	var hints []directory.Hint
@@ -143,7 +136,7 @@ func newCrowd(t *testing.T, seed uint64, sites, each int) *crowd {
 	for i, h := range c.hosts {
 		h.view.Store(&view.View{Self: h.key, Roster: members})
 		config := transport.Config{
-			Key: keyOf(i), Log: testLog, View: h.view.Load, Network: h, Hints: hints, Clock: bubbleClock{began: time.Now()},
+			Key: keyOf(i), Log: testLog, View: h.view.Load, Network: h, Hints: hints, Clock: clocktest.New(),
 		}
 		if i < sites {
 			config.Advertise = hints[i].Addrs

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"qmesh/internal/base/clock"
+	"qmesh/internal/base/clock/clocktest"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
@@ -53,7 +53,7 @@ func withHub(t *testing.T, test func(h *hub)) {
 
 func (h *hub) restart() {
 	h.Server = New(Config{
-		Filter:    &filter.Filter{View: func() *view.View { return h.view }, Clock: clock.System{}},
+		Filter:    &filter.Filter{View: func() *view.View { return h.view }, Clock: clocktest.New()},
 		Keys:      func() []*ecdh.PrivateKey { return []*ecdh.PrivateKey{chaintest.TunnelKey(1, "hub")} },
 		HasPhones: func() bool { return false }, Stamps: wg.NewStamps(0, func() {}), InTunnel: func(uint32) bool { return false },
 		Send: func(to packet.Remote, _ packet.TOS, packets ...[]byte) {

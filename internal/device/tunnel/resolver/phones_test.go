@@ -11,7 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"qmesh/internal/base/clock"
+	"qmesh/internal/base/clock/clocktest"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
@@ -33,7 +33,7 @@ func query(from netip.Addr, name string) []byte {
 func TestAPhonesQueryUnderAFormerSuffixGoesToNoOtherServerUntilThatIsReleased(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 2)})
 	v := &view.View{}
-	r := NewForPhones(t.Context(), &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return v }, Clock: clock.System{}}, Gateway, nil)
+	r := NewForPhones(t.Context(), &filter.Filter{Gate: policy.NewGate(), View: func() *view.View { return v }, Clock: clocktest.New()}, Gateway, nil)
 	asked := header.UDP(header.IPv4(query(HubAddresses[1], "scanner.clinic-1.First.example.")).Payload()).Payload()
 	for i, c := range []roster.Change{{Suffix: "first.example"}, {Suffix: "second.example"}, roster.SuffixRelease("first.example")} {
 		org.Append(org.Change(c))
@@ -61,14 +61,14 @@ func TestAPhoneIsToldOnlyTheNamesThatItMaySee(t *testing.T) {
 		{"sound", "gateway", "gateway", "gateway.east", ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			v := &view.View{Self: key("hub"), Roster: org.Head.Roster, Barred: map[wire.Key]struct{}{key("stolen"): {}}, LeaseEnd: math.MaxInt64, Slept: clock.System{}.Now().Slept}
+			v := &view.View{Self: key("hub"), Roster: org.Head.Roster, Barred: map[wire.Key]struct{}{key("stolen"): {}}, LeaseEnd: math.MaxInt64}
 			switch c.hub {
 			case "lapsed":
 				v.LeaseEnd = 0
 			case "removed":
 				v.Barred[v.Self] = struct{}{}
 			}
-			got, f := "", &filter.Filter{View: func() *view.View { return v }, Clock: clock.System{}}
+			got, f := "", &filter.Filter{View: func() *view.View { return v }, Clock: clocktest.New()}
 			ctx, cancel := context.WithCancel(t.Context())
 			r := NewForPhones(ctx, f, Hub, func(_ wire.Key, buf []byte) {
 				h, _ := new(dns.Parser).Start(header.UDP(header.IPv4(buf[ippacket.Headroom:]).Payload()).Payload())
