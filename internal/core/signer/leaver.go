@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,8 +58,8 @@ func givenBy(r *roster.Roster, c roster.Change, owners map[wire.Key]string) (giv
 }
 
 // Stragglers returns the removals that finish those of leavers among some items. Each is of the devices that were given
-// to its person by admins who had not heard of the leaving, in changes that are past rejecting.
-func (s *Session) Stragglers(items []Item) (more []Item, _ error) {
+// to its person by admins who had not heard of the leaving, in changes that are past rejecting. It fails for any that it cannot remove, and still returns the others.
+func (s *Session) Stragglers(items []Item) (more []Item, kept error) {
 	for _, item := range items {
 		c := item.Change()
 		missed := s.missedBy(c)
@@ -67,13 +68,13 @@ func (s *Session) Stragglers(items []Item) (more []Item, _ error) {
 		}
 		rest, err := s.Prepare(Proposal{Change: roster.Change{Remove: missed, Reason: c.Reason}})
 		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(slices.Concat(items, more), func(other Item) bool { return other.id == rest.id }) {
+			names := list(lists.Map(missed, s.Tip.Roster.Label))
+			kept = errors.Join(kept, fmt.Errorf("the leaver was given %s while the removal waited, and that is NOT removed: %w", names, err))
+		} else if !slices.ContainsFunc(slices.Concat(items, more), func(other Item) bool { return other.id == rest.id }) {
 			more = append(more, rest)
 		}
 	}
-	return more, nil
+	return more, kept
 }
 
 func (s *Session) missedBy(c roster.Change) []wire.Key {

@@ -1,7 +1,10 @@
 package signer_test
 
 import (
+	"io"
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
@@ -54,6 +57,20 @@ func TestALeaverLosesADeviceOfWhichNoSignersDeviceHadHeard(t *testing.T) {
 				t.Errorf("something is kept for it\n%s", w)
 			}
 		})
+	}
+}
+
+func TestADeviceThatALeaverKeepsIsAnErrorThatNamesIt(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Owner: new("ann")}}}, 1, 2, 3)
+	desk, leaver := w.mesh.Clone(), w.remove(laptop)
+	leaver.Reason = removal.LeaverReason("ann", "")
+	w.propose(5, desk, leaver)
+	w.land(w.giveAnn("heir"), 1, 2, 3)
+	w.sync(desk)
+	s := signer.Admin{Key: w.key(1), Record: w.records[1], Rand: iotest.ErrReader(io.EOF)}.Begin(w.mesh)
+	if _, err := s.Stragglers(s.Survey().Waiting); err == nil || !strings.Contains(err.Error(), "heir") {
+		t.Errorf("with no way to make the removal, the error is %v", err)
 	}
 }
 

@@ -241,9 +241,7 @@ func (s *sitting) stragglers(items []signer.Item) []signer.Item {
 	for _, item := range stragglers {
 		s.notef("This also signs %s, since the leaver was given more devices while the removal waited.", item.ID)
 	}
-	if err != nil { // which must not hold up the rest
-		s.notef("WARNING: a leaver was given more devices while the removal waited, and they are NOT removed: %s.", failureLine(err))
-	}
+	s.undone = cmp.Or(s.undone, err)
 	return stragglers
 }
 

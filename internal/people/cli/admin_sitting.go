@@ -61,6 +61,8 @@ type sitting struct {
 	asked bool
 	// undelivered means that the key's record holds the owner's decision, and the device may not.
 	undelivered bool
+	// undone is a part of the decision that could not be signed. It holds up nothing else, and fails the command at its end.
+	undone error
 	// mostNamed bounds the devices that a warning lists, unless it is 0.
 	mostNamed int
 	// subjects are the changes whose outcome is the command's, and began the position that was accepted at its start.
@@ -155,7 +157,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if err != nil && proposes && !s.asked {
 			s.tellUndelivered()
 		}
-		return follow.conclude(ctx, s, s.stillAMember(err))
+		return follow.conclude(ctx, s, s.stillAMember(cmp.Or(err, s.undone)))
 	}))
 	return cmd
 }
