@@ -186,6 +186,9 @@ func TestRunbookStolenAdminLaptop(t *testing.T) {
 	if _, err := d.try(gatewayA, "qmesh remove clinic-a-archive --key admin3.key"); err == nil || d.reaches(laptopA, archiveA) {
 		t.Error("the stolen key still signs, or the laptop still has a tunnel")
 	}
+	if out, err := d.try(gatewayA, "qmesh admin close --key admin1.key"); err == nil || !strings.Contains(out, "only today's admins can remove a device") {
+		t.Errorf("the stolen key still counts towards removals: %s", out)
+	}
 }
 
 func TestRunbookLostAdminKeys(t *testing.T) {
