@@ -59,14 +59,14 @@ type mobile struct {
 	config string
 }
 
-// newMobile scans the code that `phone show` gives with no flags.
-func (c *country) newMobile(name string) *mobile {
+// newMobile scans the code that `phone show` gives with some flags.
+func (c *country) newMobile(name string, flags ...string) *mobile {
 	c.phones++
 	m := &mobile{c: c, Host: machine(c.t, c.site, name, fmt.Sprint("192.168.1.", 70+c.phones))}
 	m.Plug(c.carrier.LAN, fmt.Sprintf("100.64.0.%d/24", 70+c.phones))
 	c.Change("phone", "add", name, "--via", "first")
 	ns.Eventually(c.t, "a code with both hubs", func() (err error) {
-		if m.config, err = c.Gateway.TryQmesh("phone", "show", name+".phone", "--text"); err == nil && strings.Count(m.config, "Endpoint") != 3 {
+		if m.config, err = c.Gateway.TryQmesh(append([]string{"phone", "show", name + ".phone", "--text"}, flags...)...); err == nil && strings.Count(m.config, "Endpoint") != 3 {
 			return fmt.Errorf("it is %s", m.config)
 		}
 		return err
@@ -129,7 +129,7 @@ func (m *mobile) startTraffic() *traffic {
 func TestOneCodeWorksOnTheWiFiAndOnMobileData(t *testing.T) {
 	t.Parallel()
 	c := newCountry(t)
-	m := c.newMobile("nurse")
+	m := c.newMobile("nurse", "--hub-dns")
 	x := m.startTraffic()
 	m.awaitLAN()
 	m.resolves()
@@ -159,7 +159,7 @@ func TestOneCodeWorksOnTheWiFiAndOnMobileData(t *testing.T) {
 func TestAnIPhoneOnMobileDataOutlivesItsGatewayAndAThiefsIsCutOffAtTheHubs(t *testing.T) {
 	t.Parallel()
 	c := newCountry(t)
-	m, stolen := c.newMobile("nurse"), c.newMobile("stolen")
+	m, stolen := c.newMobile("nurse"), c.newMobile("stolen", "--hub-dns")
 	changeNetwork := func() {
 		if err := syscall.Kill(m.app.PID, syscall.SIGUSR1); err != nil {
 			t.Fatal(err)

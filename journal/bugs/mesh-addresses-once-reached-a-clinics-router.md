@@ -8,7 +8,7 @@
 
 **Still open.** Two ways for such packets have since been closed: [a daemon's answers to a phone](gateway-answers-a-phones-mesh-address-by-the-router.md), and [answers from a LAN address](answers-from-a-lan-address-leave-by-the-router.md). Nothing shows that it was either. Nor was it [the answers to strangers](strangers-were-answered-from-a-mesh-address.md): those came from a mesh address, and the router counted packets that went to one.
 
-**The missing rule.** The guards let the daemon's own socket past them, and the daemon answered any source, a member's mesh address too. That socket now sends nothing to a member's address, unless a neighbour on a link has it, or a datagram has just come from it outside the tunnel. The first version had no such exception, and covered removed members too. A tester (a model) showed that a hub then never answered a site whose provider had given it such an address, so that no removal reached it. So a call that a gateway has passed to its LAN from a mesh address is still answered, since it looks the same. The guards do not repeat the check, since their rules would then be rewritten at every enrolment. `TestNoDatagramLeavesForAMembersMeshAddress` in `network/transport` shows it. That these 11 packets went that way is still unproved.
+**The missing rule.** The guards let the daemon's own socket past them, and the daemon answered any source, a member's mesh address too. That socket now sends nothing to a member's address, unless a neighbour on a link has it, or a datagram has just come from it outside the tunnel. The first version had no such exception, and covered removed members too. A tester (a model) showed that a hub then never answered a site whose provider had given it such an address, so that no removal reached it. So a call that a gateway has passed to its LAN from a mesh address is still answered, since it looks the same. Its TCP dials obey the same rule. A hub that the admins have listed at such an address is spared, since no removal would reach its callers otherwise. The guards do not repeat the check: their rules would be rewritten at every enrolment, and they cannot tell those exceptions. `TestNoDatagramLeavesForAMembersMeshAddress` in `network/transport` shows it. That these 11 packets went that way is still unproved.
 
 The tests of pairs now count both directions, and log each such packet's MAC, addresses and ports. So the next failure will name its sender.
 

@@ -87,6 +87,8 @@ type Status struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// NearbyVouchers holds those that are heard on this device's LAN, linked or not.
 	NearbyVouchers []wire.Key `json:"nearby_vouchers,omitempty"`
+	// StalePhones names this gateway's phones whose settings may still name a removed device's key.
+	StalePhones []string `json:"stale_phones,omitempty"`
 	// Pair is set on a running gateway that shares an address, and on its standby.
 	Pair *Pair `json:"pair,omitempty"`
 	// Unheard is for how many seconds the device has been cut off from the main part of the mesh, or 0 if it is in touch.
@@ -352,6 +354,8 @@ type Receipts struct {
 	LeasesEnd time.Time `json:"leases_end,omitzero"`
 	// PassedOver names the vouchers that a reseat replaced, and whose silence keeps LeasesEnd unknown.
 	PassedOver []string `json:"passed_over,omitempty"`
+	// Phones names those whose settings may still name a key that the device had, so that it can pose as their gateway.
+	Phones []string `json:"phones,omitempty"`
 	// Signatures holds the receipts themselves, as a CBOR list of receipt.Signed.
 	Signatures []byte `json:"signatures"`
 }

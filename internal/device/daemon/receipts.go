@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/lists"
@@ -10,6 +11,7 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 )
 
@@ -63,6 +65,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 			Counting: report.Counting, PassedOver: report.PassedOver, Signatures: wire.Encode(receipt.Pack(report.Receipts)),
 		}, err
 	})
+	found.Phones = namesOf(d.View().Roster.PhonesTrusting(key))
 	if err == nil && len(found.Missing) > 0 {
 		d.discountSpares(&found, report.Receipts)
 	}
@@ -70,4 +73,8 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 		d.explainSilence(&found, report.Spread)
 	}
 	return found, err
+}
+
+func namesOf(members []*roster.Member) []string {
+	return slices.Sorted(slices.Values(lists.Map(members, func(m *roster.Member) string { return m.Name })))
 }

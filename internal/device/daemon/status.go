@@ -151,6 +151,7 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 	}
 	if m, ok := v.Member(v.Self); ok {
 		s.Member, s.Name, s.Address, s.Networks = true, m.Name, m.Addr, m.Networks
+		s.StalePhones = namesOf(r.StalePhones(r.Principal(m).Key))
 		if now := d.cfg.Clock.Now(); v.Expired(m, now) {
 			s.Warnings = append(s.Warnings, policy.WhyExpired(v, now, m))
 		}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -49,7 +50,12 @@ func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {
 	return listener.Listen(context.Background(), "tcp", net.TCPAddrFromAddrPort(addr).String())
 }
 
+var errInMesh = errors.New("that is a member's mesh address")
+
 func (n *system) DialTCP(ctx context.Context, to directory.Target) (net.Conn, error) {
+	if n.isMembers(to.Addr.Addr(), n.host.now()) { // the guards let this dial past them too
+		return nil, errInMesh
+	}
 	conn, err := n.proxy.dial(ctx, to, n.host.dials.dial)
 	if translated, ok := n.nat64.detour(to.Addr, err); ok {
 		to.Addr = translated

@@ -1,11 +1,15 @@
 package transport
 
 import (
+	"context"
+	"errors"
 	"net/netip"
 	"testing"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
+	"qmesh/internal/network/directory"
 )
 
 func TestAPhoneHearsOnlyFromTheMainPort(t *testing.T) {
@@ -48,6 +52,18 @@ func TestNoDatagramLeavesForAMembersMeshAddress(t *testing.T) {
 	if leaves(member.Addr) {
 		t.Error("one leaves by the router")
 	}
+	at := netip.AddrPortFrom(member.Addr, DefaultPort)
+	ended, cancel := context.WithCancel(t.Context()) // so that nothing is sent even if the dial is allowed
+	cancel()
+	if _, err := s.DialTCP(ended, directory.Target{Addr: at}); !errors.Is(err, errInMesh) {
+		t.Errorf("a dial ends with %v", err)
+	}
+	unlisted := v.Roster
+	v.Roster, _ = unlisted.Apply(roster.Change{Format: roster.LatestFormat, AddHubs: []roster.Hub{{Key: member.Key, Endpoints: []string{at.String()}, Weight: 1}}})
+	if !leaves(member.Addr) {
+		t.Error("none leaves for a hub that the admins have listed there")
+	}
+	v.Roster = unlisted
 	if !leaves(v.Roster.Pools()[0].Last.Next()) {
 		t.Error("none leaves for a host whose address only lies in the range")
 	}

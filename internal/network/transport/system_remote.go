@@ -2,10 +2,13 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/core/roster"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/timing"
 )
@@ -147,16 +150,28 @@ func (w wayOut) plain() bool {
 // onlyInMesh reports whether a remote's address is a member's, and nothing shows that a host outside the tunnel has it too.
 // A neighbour may, and so may a site whose provider uses the mesh's numbers.
 func (n *system) onlyInMesh(r *remote, addr netip.Addr, host *hostState) bool {
-	if n.view == nil {
+	if !n.isMembers(addr, host) {
 		return false
 	}
 	v := n.view()
-	if !v.Roster.Gave(addr) || host.isLocal(addr) {
+	self, admitted := v.Roster.Member(v.Self)
+	return r.port == nil || admitted && host.lone[r.at.link] == self.Addr
+}
+
+// isMembers reports whether an address is a member's, and neither a neighbour's nor one at which the admins have listed a hub.
+func (n *system) isMembers(addr netip.Addr, host *hostState) bool {
+	if n.view == nil {
 		return false
 	}
-	_, member := v.Roster.ByAddr(addr)
-	self, admitted := v.Roster.Member(v.Self)
-	return member && (r.port == nil || admitted && host.lone[r.at.link] == self.Addr)
+	r := n.view().Roster
+	if !r.Gave(addr) || host.isLocal(addr) {
+		return false
+	}
+	there := func(endpoint string) bool {
+		return strings.HasPrefix(strings.TrimPrefix(endpoint, "tcp://"), addr.String()+":")
+	}
+	_, member := r.ByAddr(addr)
+	return member && !slices.ContainsFunc(r.Hubs(), func(h roster.Hub) bool { return slices.ContainsFunc(h.Endpoints, there) })
 }
 
 // wayOut counts the packet as sent. The guards let this socket past them, so what is for a member's mesh address would leave by the router.

@@ -46,7 +46,9 @@ The code holds the phone's private key, as FILE does. Delete FILE after the scan
 One code works on the clinic's Wi-Fi, and through two hubs anywhere else.
 
 Given a phone's name instead, print the settings to change in the app after the
-phone has moved to another gateway.`,
+phone has moved to another gateway, or its gateway was stolen. "qmesh edit PHONE
+--via GATEWAY" then records that it has them. A standby has its gateway's key, so
+if that was stolen, first replace the gateway.`,
 		Example: `  qmesh phone show clinic-a-phone-3.phone
   qmesh phone show clinic-a-phone-3.phone --wg-quick > wg0.conf
   qmesh phone show phones/*.phone --png-dir codes`,
@@ -83,14 +85,16 @@ phone has moved to another gateway.`,
 	cmd.Flags().StringVar(&o.Endpoint, "endpoint", "", "reach the gateway only at this `HOST:PORT`")
 	cmd.Flags().BoolVar(&o.inside, "inside", false, "reach the gateway only on its LAN, for a phone that never leaves the clinic")
 	cmd.Flags().BoolVar(&o.noNames, "no-names", false, "send no DNS through the mesh, so the phone cannot resolve the mesh's names")
+	cmd.Flags().BoolVar(&o.HubNames, "hub-dns", false, "ask the hubs for names too, so that DNS outlives the gateway; a stolen hub can then lie to the phone")
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "reach the gateway only at the address that it announces to other sites")
 	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out the private addresses that no rule opens yet; the phone sends to those in the clear")
-	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when neither the gateway nor a hub answers")
+	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for when the gateway does not answer")
 	cmd.Flags().BoolVar(&o.text, "text", false, "print the app's configuration file instead")
 	cmd.Flags().BoolVar(&o.ForWGQuick, "wg-quick", false, "print a file for wg-quick on Linux instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
 	o.code.pngFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("endpoint", "inside", "outside")
+	cmd.MarkFlagsMutuallyExclusive("hub-dns", "no-names")
 	cmd.MarkFlagsMutuallyExclusive("png-dir", "png", "text", "wg-quick")
 	return cmd
 }
@@ -140,6 +144,8 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 	}
 	if o.Names && !settings.Names {
 		a.notef("%s will not resolve the mesh's names: with no hub besides its gateway, it would lose all DNS whenever that is out of reach. To give it names, add a second server with --dns ADDRESS.", m.Name)
+	} else if settings.Names && !o.HubNames && o.DNS == "" {
+		a.notef("%s asks only its gateway for names, and has no DNS while that is out of reach. --hub-dns or --dns ADDRESS adds a server.", m.Name)
 	}
 	return a.emit(settings.Text, o.code)
 }

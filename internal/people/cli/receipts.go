@@ -84,6 +84,9 @@ func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string
 	return r, err
 }
 
+// stalePhones follows the names of phones whose settings may name a key that a removed device had.
+const stalePhones = " may still trust a key that a removed device had; if that was stolen, see 'qmesh phone show --help'"
+
 func countReceipts(r api.Receipts) string {
 	return fmt.Sprintf("%s is cut off at %d of %s", r.Device, len(r.Signed), count(len(r.Signed)+len(r.Missing), "device"))
 }
@@ -91,7 +94,7 @@ func countReceipts(r api.Receipts) string {
 func (a *app) printReceipts(r api.Receipts, all bool) {
 	few := 12
 	if all {
-		few = len(r.Signed) + len(r.Missing) + len(r.Unheard)
+		few = len(r.Phones) + len(r.Signed) + len(r.Missing) + len(r.Unheard)
 	}
 	a.printf("%s", countReceipts(r))
 	t := newTable(a.Stdout)
@@ -106,6 +109,9 @@ func (a *app) printReceipts(r api.Receipts, all bool) {
 	}
 	if len(r.Missing) > 0 {
 		t.row("their leases", words.LeasesEnd(r).Say(time.RFC3339))
+	}
+	if len(r.Phones) > 0 {
+		t.row("phones", someOf(r.Phones, few)+stalePhones)
 	}
 	if note := words.SilentSince(r); note != "" {
 		t.row("note", note)

@@ -105,6 +105,9 @@ func (a *app) printStatus(s *api.Status) {
 	if s.Pair != nil {
 		t.row("failover", words.Pair(s.Pair))
 	}
+	if len(s.StalePhones) > 0 {
+		t.row("phones", someOf(s.StalePhones, 5)+stalePhones)
+	}
 	if s.Running && len(s.Links) == 0 {
 		t.row("link", "none")
 	}

@@ -78,8 +78,10 @@ type Options struct {
 	OwnSubnets bool
 	// Coming are subnets and ranges that the log does not have yet.
 	Coming []netip.Prefix
-	// Names has the phone ask its gateway for every name, provided that a hub or DNS can answer in the gateway's place.
+	// Names has the phone ask its gateway for every name, provided that it has another hub, or DNS.
 	Names bool
+	// HubNames has it ask its hubs too. It then has DNS without its gateway, and believes a hub even once that is stolen.
+	HubNames bool
 	// DNS is the address of a resolver outside the mesh, or empty.
 	DNS string
 	// ForCode shortens the list of subnets, if it must, to fit a QR code.
@@ -187,7 +189,7 @@ func (f form) peers(allowed string) []string {
 	all := []string{peer(f.gateway.Tunnel, allowed), peer(roam.Inside.Key(f.gateway.Tunnel), "Endpoint = "+f.Endpoint, keepalive)}
 	for i, hub := range f.Hubs {
 		lines := []string{"Endpoint = " + hub.Endpoint, keepalive}
-		if hub.Key != f.gateway.Key {
+		if f.HubNames && hub.Key != f.gateway.Key {
 			lines = append(lines, fmt.Sprintf("AllowedIPs = %s/32", resolver.HubAddresses[i]))
 		}
 		all = append(all, peer(roam.Outside.Key(hub.Tunnel), lines...))
@@ -196,15 +198,18 @@ func (f form) peers(allowed string) []string {
 }
 
 func (f form) nameServers() (servers []string) {
+	relayed := false
 	for i, hub := range f.Hubs {
 		if f.Names && hub.Key != f.gateway.Key {
-			servers = append(servers, resolver.HubAddresses[i].String())
+			if relayed = true; f.HubNames {
+				servers = append(servers, resolver.HubAddresses[i].String())
+			}
 		}
 	}
 	if outside, err := netip.ParseAddr(f.DNS); err == nil {
 		servers = append(servers, outside.Unmap().String())
 	}
-	if f.Names && servers != nil {
+	if f.Names && (relayed || servers != nil) {
 		servers = slices.Insert(servers, 0, f.resolver.String())
 	}
 	return servers

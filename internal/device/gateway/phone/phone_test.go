@@ -139,13 +139,17 @@ func TestAPhoneOnARoutedWiFiCanBeGivenAResolverOutsideTheTunnel(t *testing.T) {
 	}
 }
 
-func TestTheGatewayIsNeverAPhonesOnlyNameServer(t *testing.T) {
+func TestAPhoneTrustsNoHubForNamesUnlessItIsToldTo(t *testing.T) {
 	r, key := ruledOut(t, "other").Head.Roster, chaintest.TunnelKey(1, "phone")
-	for hub, line := range map[string]string{"gateway": "", "router": "DNS = 100.96.0.1, 198.19.255.53\n"} {
-		m, _ := r.ByName(hub)
-		text, err := config(r, key, Options{Endpoint: "192.168.1.2:41820", Hubs: []Hub{{m, "192.0.2.7:1"}}, Names: true})
-		if err != nil || !strings.Contains(text, "MTU = 1280\n"+line+"\n") {
-			t.Errorf("through %s: %v\n%s", hub, err, text)
+	for _, c := range []struct {
+		hub  string
+		told bool
+		line string
+	}{{"gateway", true, ""}, {"router", false, "DNS = 100.96.0.1\n"}, {"router", true, "DNS = 100.96.0.1, 198.19.255.53\n"}} {
+		m, _ := r.ByName(c.hub)
+		text, err := config(r, key, Options{Endpoint: "192.168.1.2:41820", Hubs: []Hub{{m, "192.0.2.7:1"}}, Names: true, HubNames: c.told})
+		if err != nil || !strings.Contains(text, "MTU = 1280\n"+c.line+"\n") || !c.told && strings.Contains(text, "198.19.") {
+			t.Errorf("%+v: %v\n%s", c, err, text)
 		}
 	}
 }

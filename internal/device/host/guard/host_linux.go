@@ -22,7 +22,8 @@ type host struct {
 	// natErr concerns only guests, so it is no obstacle.
 	natErr atomic.Pointer[error]
 	// news is set by each announcement that is of interest.
-	news atomic.Bool
+	news       atomic.Bool
+	neighbours neighbourWatch
 }
 
 // openHost calls changed whenever another program may have changed what the guards depend on.
@@ -41,6 +42,7 @@ func openHost(d Device, monitor *netmon.Monitor, changed func()) (_ *host, err e
 		return nil, fmt.Errorf("listen for changes of the network: %w", err)
 	}
 	h.filter.Listen(stir)
+	h.neighbours.changed = changed
 	return h, nil
 }
 
@@ -74,6 +76,7 @@ func (h *host) close() error {
 	if h.unsubscribe != nil {
 		h.unsubscribe()
 	}
+	h.neighbours.close()
 	return h.filter.Close()
 }
 
@@ -86,6 +89,7 @@ func (h *host) apply(plan netplan.Plan) (problems []string) {
 	if !plan.Address.IsValid() && !plan.Off {
 		return nil // whatever stands is left standing
 	}
+	h.neighbours.follow(plan.Proved)
 	if h.device != nil && !h.filter.Holds() && linuxfw.Held(linuxfw.Daemon) {
 		return []string{errSecondDaemon.Error()}
 	}

@@ -163,8 +163,10 @@ func (r *ruleset) guardForwarding() {
 }
 
 // serve ties each served host to the links that lead to it, and lets what it sends to the mesh leave only by the tunnel.
+// Only the tunnel is carried to it, since Forward cannot tell an answer from a stranger's call.
 func (r *ruleset) serve() {
-	r.addFor(r.Served, Persistent, fence, Match{}, Connect, Forward)
+	r.addFor(r.Served, Persistent, fence, Match{}, Connect)
+	r.addFor(r.Behind.Subnets, Persistent, ownHosts, Match{}, Forward)
 	for served := range slices.Chunk(r.Served, maxPrefixes) {
 		r.addFor(r.Fenced, Persistent, ownHosts, Match{Local: served}, Forward)
 	}
@@ -173,8 +175,8 @@ func (r *ruleset) serve() {
 		for _, hosts := range without(one(reach.Hosts), earlier) {
 			for _, link := range reach.Links {
 				r.add(Persistent, opening, Match{Remote: one(hosts), LUID: r.on(link)}, Connect)
-				r.add(Dynamic, opening, Match{Remote: one(hosts), Out: link}, Forward)
 				if r.hasTunnel() {
+					r.add(Dynamic, opening, Match{Remote: one(hosts), In: r.Tunnel, Out: link}, Forward)
 					r.add(Dynamic, opening, Match{Local: one(hosts), In: link, Out: r.Tunnel}, Forward)
 				}
 			}

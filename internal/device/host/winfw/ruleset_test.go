@@ -146,6 +146,8 @@ var promises = []struct {
 	{"unsure", "forwarding by the default route", routes(wifi, eth0, "172.20.0.2", "192.0.2.1"), never},
 	{"gateway", "to a served host", routes(tunnel, eth0, "100.96.0.2", "10.0.0.9"), withDaemon},
 	{"gateway", "to a served host by another link", routes(tunnel, wifi, "100.96.0.2", "10.0.0.9"), never},
+	{"gateway", "a stranger on another link, to a served host", routes(wifi, eth0, "172.20.0.2", "10.0.0.9"), never},
+	{"gateway", "one that poses as a member", routes(wifi, eth0, "100.96.0.2", "10.0.0.9"), never},
 	{"gateway", "from a served host", routes(eth0, tunnel, "10.0.0.9", "100.96.0.2"), withDaemon},
 	{"gateway", "from its address on another link", routes(wifi, tunnel, "10.0.0.9", "100.96.0.2"), never},
 	{"gateway", "its own call to a served host", dials(eth0, "10.0.0.5:5000", "10.0.0.9:104"), always},
@@ -161,13 +163,6 @@ func TestTheFiltersKeepTheGuardsPromises(t *testing.T) {
 		if got != p.passes {
 			t.Errorf("%s, %s: passes with the daemon, without it and at boot: %v, want %v", p.plan, p.what, got, p.passes)
 		}
-	}
-}
-
-// On Linux only a reply would pass. This layer shows neither ports nor flows, so it cannot tell one from a call.
-func TestKnownIssueAGatewayCarriesAnyoneIntoItsSubnet(t *testing.T) {
-	if !routes(wifi, eth0, "172.20.0.2", "10.0.0.9").passes(inForce(Filters(plans()["gateway"], laptop), Persistent, Dynamic)) {
-		t.Error("a stranger on another link is refused, so this is fixed")
 	}
 }
 

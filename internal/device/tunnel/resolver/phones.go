@@ -21,7 +21,7 @@ import (
 	"qmesh/internal/device/tunnel/ippacket"
 )
 
-// The stock apps cannot send only one suffix to a name server. So a phone asks its gateway for every name, and then its hubs.
+// The stock apps cannot send only one suffix to a name server. So a phone asks its gateway for every name, and some then ask their hubs.
 
 // HubAddresses are where a phone finds the name servers of its hubs. Each stands for one peer in the
 // phone's settings, and is seen on no network. They are from a block that the internet does not route (RFC 2544).
