@@ -56,16 +56,6 @@ func TestCallersKeepToACongestedHubsBudgetUntilItEases(t *testing.T) {
 	}
 }
 
-// Release 66a9f5b0 would take a device that left the top flag unset for one that reads no load and keeps no tiers.
-func TestEveryCheckSetsTheTopFlag(t *testing.T) {
-	t.Parallel()
-	for _, kind := range []Kind{Ask, Answer} {
-		if b := (Message{Kind: kind, Flags: Source}).Encode(); b[4] != 0b1010_0000 {
-			t.Errorf("a check of kind %d is %x", kind, b)
-		}
-	}
-}
-
 func TestAWideHubKeepsToAQuarterOfItsUplinkAndTellsItsCallers(t *testing.T) {
 	t.Parallel()
 	w, hub := impair(t, 200*time.Millisecond, true)

@@ -101,7 +101,6 @@ func TestAMemberThatHasBeenCalledIsAServer(t *testing.T) {
 	}
 }
 
-// So stands a hub of release 66a9f5b0 after its upgrade, since every member has been calling it.
 func TestAGatewayThatEveryoneHasContactedIsProvedByACallAfterALongSilence(t *testing.T) {
 	withoutEndpoint(t, true, func(t *testing.T, w *world, hub, d, other *device) {
 		w.wait(time.Minute)

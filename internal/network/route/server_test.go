@@ -70,7 +70,7 @@ func TestAnAcknowledgementEndsTheSearchForAPeerThatWasOnlyLate(t *testing.T) {
 	})
 }
 
-// A client of release 66a9f5b0 sends four at once, in each round.
+// The client sends four at once, in each round.
 func TestACrowdedServerDoesNotMultiplyRelayedProbes(t *testing.T) {
 	t.Parallel()
 	const clients, swept = 130, 4

@@ -62,8 +62,8 @@ func (f Flags) If(holds bool) Flags {
 	return 0
 }
 
-// alwaysSet is a flag of every check. Release 66a9f5b0 tells of its load, and forms tiers, only with peers that set it.
-const alwaysSet Flags = 1 << 7
+// unusedFlag means nothing. Release 9ee9c0cb sets it in every check.
+const unusedFlag Flags = 1 << 7
 
 // A Name stands for an order's bytes.
 type Name [8]byte
@@ -104,12 +104,8 @@ type Message struct {
 	Silent HubSet
 }
 
-// A check holds its kind, Format, Full with the Turn, the congestion, the flags, the nonce and the digest, and then Silent.
-// Release 66a9f5b0 takes any bit of that third byte for Full, but only in an Answer.
-const checkSize = 1 + 3 + 1 + 4 + 8
-
-// LengthFormat is the least Format of a peer that may be answered with a Length, which comes before Silent. Release 66a9f5b0 would take it for hubs.
-const LengthFormat, lengthSize = 6, 4
+// A check holds its kind, Format, Full with the Turn, the congestion, the flags, the nonce and the digest, then any Length, and then Silent.
+const checkSize, lengthSize = 1 + 3 + 1 + 4 + 8, 4
 
 // Size is the length of Encode's result.
 func (m Message) Size() int {
@@ -126,12 +122,9 @@ func (m Message) Size() int {
 func (m Message) Encode() []byte {
 	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
 	if m.Kind.check() {
-		b = binary.BigEndian.AppendUint32(append(b, m.Format, 0, byte(m.Congestion), byte(m.Flags|alwaysSet|hasLength.If(m.Length != 0))), m.Nonce)
+		b = binary.BigEndian.AppendUint32(append(b, m.Format, m.Turn.encode()<<1, byte(m.Congestion), byte(m.Flags|hasLength.If(m.Length != 0))), m.Nonce)
 		if m.Full {
-			b[2] = 1
-		}
-		if m.Kind == Ask {
-			b[2] |= m.Turn.encode() << 1
+			b[2] |= 1
 		}
 		if b = binary.BigEndian.AppendUint64(b, uint64(m.Digest)); m.Length != 0 {
 			b = binary.BigEndian.AppendUint32(b, m.Length)
@@ -160,7 +153,7 @@ func Decode(b []byte) (Message, error) {
 	case len(rest) > MaxNames*len(Name{}):
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, MaxNames)
 	case check && len(b) >= checkSize:
-		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^alwaysSet, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
+		m.Flags, m.Nonce, m.Digest = Flags(rest[3])&^unusedFlag, binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
 		m.Format, m.Turn = rest[0], decodeTurn(rest[1]>>1)
 		m.Full, m.Congestion, m.Silent = rest[1]&1 != 0, min(Congestion(rest[2]), WorstCongestion), b[checkSize:]
 		if m.Flags.Has(hasLength) && len(m.Silent) >= lengthSize {

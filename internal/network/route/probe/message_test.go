@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/network/route/probe"
 )
 
-// The bytes are those of release 66a9f5b0.
+// The bytes are those of release 9ee9c0cb.
 func TestEachMessageKeepsItsEncoding(t *testing.T) {
 	answer := probe.Challenge{At: 1, Tag: 2}
 	for want, m := range map[string]probe.Message{
