@@ -88,3 +88,17 @@ func TestAHubThatIsDialledByACrowdFirstReadsItsDatagrams(t *testing.T) {
 		t.Errorf("a caller with no UDP waits %v", waits[0]+more)
 	}
 }
+
+func TestCallersBehindAWebServerAreNotTakenForOneSite(t *testing.T) {
+	w := newWorld(t, 0, []simnet.Uplink{public}, []spec{{0, true}})
+	hub := w.devices[0]
+	hub.links.Budgets = map[wire.Key]int{hub.key: 8000}
+	hub.tellLinks()
+	for _, proxy := range []netip.Addr{netip.MustParseAddr("127.0.0.1"), hub.host.Prefixes()[0].Addr()} {
+		for caller := range 100 {
+			if wait := hub.HandshakeWait(w.Now(), proxy, 0); wait > time.Second || wait > 0 && hub.HandshakeWait(w.Now(), proxy, wait) > 0 {
+				t.Fatalf("caller %d from %v waits for over a second", caller, proxy)
+			}
+		}
+	}
+}

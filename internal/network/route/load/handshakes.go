@@ -71,6 +71,9 @@ func (h *Handshakes) Wait(from netip.Addr, waited time.Duration, congested bool)
 	if waited > doubt && !congested {
 		return 0
 	}
+	if h.isProxy(from) {
+		return h.waitUnseen(waited, congested)
+	}
 	needless := h.hearsFrom(from, congested) || waited == doubt && h.ev.Within(doubt, h.served[from])
 	switch {
 	case needless && !h.ev.Take(h.needless):
@@ -86,6 +89,23 @@ func (h *Handshakes) Wait(from netip.Addr, waited time.Duration, congested bool)
 		return doubt
 	}
 	return 0
+}
+
+// isProxy reports whether an address passes on others' connections, as a web server that shares the port does. No neighbour dials.
+func (h *Handshakes) isProxy(addr netip.Addr) bool {
+	return addr.IsLoopback() || h.ev.Site.OnLink(netip.AddrPortFrom(addr, 0))
+}
+
+// waitUnseen is Wait for a caller whose site is not known. In a crowd it waits once, which lets it hang up if it has UDP after all.
+func (h *Handshakes) waitUnseen(waited time.Duration, congested bool) time.Duration {
+	allowance := h.unheard
+	if congested {
+		allowance = h.needless
+	}
+	if waited > 0 || h.ev.Take(allowance) {
+		return 0
+	}
+	return doubt
 }
 
 // hearsFrom reports whether an address seems to have a way to this device already.
