@@ -26,7 +26,7 @@ func (m *MissedRemovals) Large(l *Ledger, position uint64) []LoggedRemoval {
 
 // Small does so for the others, which takes longer.
 func (m *MissedRemovals) Small(l *Ledger, position uint64) []LoggedRemoval {
-	return m.small.from(l, position, removalSize{least: 1, most: largeRemoval, kept: 256})
+	return m.small.from(l, position, removalSize{least: 1, most: largeRemoval, kept: missedDepth})
 }
 
 // A removalSize is a range of numbers of keys. So many such removals are kept, while their keys together would fit one order.

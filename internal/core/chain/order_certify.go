@@ -24,7 +24,7 @@ type heldCertificate struct {
 }
 
 func (l *Ledger) weigh(c RemovalCertificate, id wire.Hash) *heldCertificate {
-	return &heldCertificate{RemovalCertificate: c, id: id, keys: c.Keys(), valid: c.ValidUnder(l.judges), deciding: c.Deciding()}
+	return &heldCertificate{RemovalCertificate: c, id: id, keys: c.Keys(), valid: c.ValidUnder(l.judgesFor(c)), deciding: c.Deciding()}
 }
 
 // certifies reports whether the log has left format 3's rule for orders.
@@ -205,7 +205,7 @@ func (l *Ledger) addRemoval(c RemovalCertificate) error {
 	if !l.certifies() && !slices.ContainsFunc(c, Order.Named) { // nothing shows that the log has switched, and its neighbours may read only orders
 		return fmt.Errorf("%w: a removal's certificate needs format %d of the log", ErrMissing, CertificateFormat)
 	}
-	if err := c.Verify(l.scope, l.judges); err != nil {
+	if err := c.Verify(l.scope, l.judgesFor(c)); err != nil {
 		return err
 	}
 	l.uphold(c)

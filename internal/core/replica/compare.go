@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 )
 
 const (
@@ -172,6 +173,11 @@ func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
 	}
 	asksForLists := s.Reply && !among(s.Items, abridgedItem)
 	logged := r.ordersMissedBy(s.Length, asksForLists)
+	if asksForLists && isBulky(r.missedBy(s.Length)) {
+		if steps := r.ledger.StepsFor(s.Length, slices.Concat(logged, slices.Concat(r.holdings().pending.Removals...))); steps != nil {
+			messages = append(messages, r.pushMessage(chain.Bundle{Checkpoint: steps}))
+		}
+	}
 	for _, b := range r.urgentBeyond(s.Items, logged) {
 		if !asksForLists { // it will ask for any list that it lacks
 			b = abridge(b)

@@ -283,6 +283,7 @@ func (r *Replica) urgentMessages(b chain.Bundle, suspending []chain.Order) []cha
 // The orders against a key are best kept together, since only then do they outweigh a withdrawal.
 func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 	const budget = MaxMessage - 1<<10
+	const mostCertificates = 2 * alwaysSent // since none bars a key until its whole message has come
 	p := packer{budget: budget}
 	flush := func() {
 		if !p.Empty() {
@@ -294,7 +295,7 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 			b.Orders = slices.Concat(b.Orders, c)
 			continue
 		}
-		for !pack(&p, &p.Removals, c) {
+		for len(p.Removals) == mostCertificates || !pack(&p, &p.Removals, c) {
 			flush()
 		}
 	}

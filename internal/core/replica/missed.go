@@ -13,13 +13,17 @@ import (
 // bulkyKeys is the most removed keys that all of a site's borders may fetch at once. Four whole copies take 4 s at 256 kbit/s.
 const bulkyKeys = 1024
 
-func isBulky(removals []chain.LoggedRemoval) bool {
-	keys := 0
-	for _, large := range removals {
-		keys += len(large.Order.Keys)
+// A small removal's order takes as many bytes as keysPerOrder removed keys do in a checkpoint. The newest alwaysSent go ahead of it in any case.
+const keysPerOrder, alwaysSent = 4, 256
+
+func keysIn(removals []chain.LoggedRemoval) (keys int) {
+	for _, removal := range removals {
+		keys += len(removal.Order.Keys)
 	}
-	return keys > bulkyKeys
+	return keys
 }
+
+func isBulky(removals []chain.LoggedRemoval) bool { return keysIn(removals) > bulkyKeys }
 
 // missedBy returns the large removals that a log of some length lacks. A device with no log needs no order.
 func (r *Replica) missedBy(length uint64) []chain.LoggedRemoval {
@@ -62,8 +66,11 @@ func (r *Replica) ordersMissedBy(length uint64, itsTurn bool) []chain.Order {
 	older := r.missedBy(length)
 	if isBulky(older) {
 		small := r.missed.Small(r.ledger, length)
-		if !itsTurn {
+		switch checkpointIsShorter := len(small)*keysPerOrder > keysIn(older)+keysIn(small); {
+		case !itsTurn:
 			small = small[max(0, len(small)-maxOutcomes):]
+		case checkpointIsShorter:
+			small = small[max(0, len(small)-alwaysSent):]
 		}
 		older = slices.Concat(older, small)
 	}

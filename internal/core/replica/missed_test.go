@@ -11,7 +11,6 @@ import (
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/view"
 )
 
 func keysOf(devices []*device) []wire.Key {
@@ -95,7 +94,7 @@ func TestAnOldLargeRemovalCrossesAnUplinkOnceAndPacked(t *testing.T) {
 
 // No piece of the checkpoint comes, as if the uplink were far too thin for it.
 func TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval(t *testing.T) {
-	for _, thefts := range []int{1, 40} {
+	for _, thefts := range []int{1, 270} {
 		m := newMesh(t, 4, 601)
 		site, hubs := m.darkSite()
 		keys, _ := m.leavers(4, 601)
@@ -121,8 +120,8 @@ func TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval(t *testing.T) {
 	}
 }
 
-// Only the checkpoint's first piece comes, which brings the new admins.
-func TestKnownIssueALargeRemovalByUnheardOfAdminsWaitsForTheCheckpoint(t *testing.T) {
+// No answer comes, so nor does the checkpoint.
+func TestRemovalsByUnheardOfAdminsDoNotWaitForTheCheckpoint(t *testing.T) {
 	m := newMesh(t, 4, 601)
 	site, hubs := m.darkSite()
 	for i, old := range slices.Clone(m.org.Admins[:5]) {
@@ -131,12 +130,14 @@ func TestKnownIssueALargeRemovalByUnheardOfAdminsWaitsForTheCheckpoint(t *testin
 	}
 	keys, _ := m.leavers(4, 601)
 	m.decide(hubs[0], keys)
+	keys = append(keys, m.org.Key(laptop(2, 1)))
+	m.decide(hubs[0], keys[len(keys)-1:])
 	for i := range 40 {
 		hubs[0].take(records(m.org.Append(m.org.Add(newcomer(fmt.Sprint("later-", i))))))
 	}
 	m.run(3*time.Minute, nil)
-	m.tamper = func(_, to *device, body []byte) []byte {
-		if kindOf(body).Unpacked() == replica.KindAnswer && len(to.saw(view.CatchingUp)) > 0 {
+	m.tamper = func(_, _ *device, body []byte) []byte {
+		if kindOf(body).Unpacked() == replica.KindAnswer {
 			return nil
 		}
 		return body
@@ -144,9 +145,14 @@ func TestKnownIssueALargeRemovalByUnheardOfAdminsWaitsForTheCheckpoint(t *testin
 	for i, d := range site {
 		m.link(d, hubs[i])
 	}
-	if m.run(10*time.Second, func() bool { return lists.Every(keys, site[0].view.IsBarred) }) {
-		t.Error("the known issue is gone: the gateway barred every key without the rest of the checkpoint")
+	m.await("the site bars every key", 10*time.Second, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
+	site[1].sync()
+	site[1].crash()
+	site[1].boot()
+	if !lists.Every(keys, site[1].view.IsBarred) || len(site[1].Outdated()) > 0 {
+		t.Error("a restart has lost the bars, or taken them for outdated")
 	}
 	m.tamper = nil
-	m.await("the site bars every key", time.Minute, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
+	m.link(site[1], site[0])
+	m.await("the site catches up", time.Minute, every((*device).atHead, site...))
 }

@@ -7,6 +7,7 @@ import (
 
 // A checkpoint's first pieces bar keys long before its last has crossed a thin uplink, and no order comes with them.
 // So the pieces are the proof. A device passes them on to each neighbour at its own head, which verifies them as it did.
+// A piece that has only steps goes on too, since the orders that follow it are by the admins that it names.
 
 // pieces holds what has come of a checkpoint, in order. The first proving of them show all that it has barred.
 type pieces struct {
@@ -28,7 +29,7 @@ func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, n
 	}
 	p.taken = append(p.taken, c)
 	barredBeforeRestart := p.proving == 0 && c.Head != nil && len(r.ledger.BarredKeys()) > len(r.ledger.Unlogged())
-	if len(news.Barred) == 0 && !barredBeforeRestart {
+	if onlySteps := c.Head == nil; len(news.Barred) == 0 && !barredBeforeRestart && !onlySteps {
 		return
 	}
 	p.proving = len(p.taken)
