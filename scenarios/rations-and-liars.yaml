@@ -1,5 +1,5 @@
-# Relayed UDP overfills four thin hubs. One lies, one withholds, and the other two restart, after which the desks link only to those that lie.
-# Right answer: each proposal reaches the next admin. This shows a known issue, and fails.
+# Relayed UDP overfills four thin hubs. One lies, one withholds, and the other two restart, which leaves the desks linked only to those that lie.
+# Right answer: each proposal reaches the next admin.
 version: 1
 name: rations-and-liars
 seed: 730223

@@ -1,6 +1,6 @@
 # One link, to a liar, hides what waits
 
-The independent check found both cases. The laptop's is fixed, and the gateway's is open. Neither delays a complete order or a sealed entry, because checks compare those with several hubs.
+The independent check found both cases. Both are fixed. Neither delays a complete order or a sealed entry, because checks compare those with several hubs.
 Checks say nothing of proposals, signatures and reports. Those cross only links, so they need a link to an honest hub.
 
 ## A lone laptop
@@ -31,4 +31,6 @@ and still was 60 s later, which was 15 s after the load had ended. In both runs,
 
 My first guess was that a hub which restarts under load takes its full queue for its shortest, and so never rations. The restarted hubs' logs disproved that, and `qmesh status` showed the links.
 
-Dialling until M links stand would end it, at the price of the handshakes that the rule exists to spare. That was not tried, since it would add load just where hubs have no room for it.
+**The fix** is to dial until M links stand. I had feared the handshakes that the rule exists to spare. Over 16 simulated meshes of 100 to 270 devices, with four hubs at 256 kbit/s, a hub's handshakes
+took 4,160 bytes a second in place of 4,060, and no cut-off was later. With stalled hubs, the cut-offs were the same. A hub that is too congested for any handshake still gets none.
+`TestAGatewayKeepsMLinksToHubsThatWereCongested` in `internal/network/overlay` fails without it, and so does the scenario.

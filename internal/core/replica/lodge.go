@@ -12,8 +12,11 @@ import (
 // vouchers besides the feed, unless they are a quorum already. Otherwise a feed that
 // withholds could keep them from meeting the others until the next digest.
 func (r *Replica) lodge(fresh chain.Bundle) {
-	p := packer{budget: directBudget}
-	for _, o := range r.ledger.OrdersFor(slices.DeleteFunc(r.signedAgainst(fresh), r.isBarred)...) {
+	p, keys := packer{budget: directBudget}, slices.DeleteFunc(r.signedAgainst(fresh), r.isBarred)
+	if r.v.around != nil {
+		r.lodged.add(r.now.Boot, keys)
+	}
+	for _, o := range r.ledger.OrdersFor(keys...) {
 		pack(&p, &p.Orders, o)
 	}
 	if p.Empty() {

@@ -76,6 +76,7 @@ type Replica struct {
 	offers
 	packing
 	pieces                 pieces
+	lodged                 lodgings
 	briefing               briefing
 	pastGateways           pastGateways
 	held                   holdings
@@ -187,6 +188,7 @@ func (r *Replica) finish() {
 	}
 	r.reviewInterest()
 	r.fetch()
+	r.lodgeAgain()
 }
 
 // Drain returns what the calls since the last Drain have caused.
@@ -200,7 +202,7 @@ func (r *Replica) Drain() Effects {
 	}
 	e := r.take(r.now.Boot)
 	e.SyncAt, e.QuietUntil = max(e.SyncAt, r.quietUntil), r.quietUntil
-	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt())
+	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt(), r.lodged.dueAt())
 	return e
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay"
 	"qmesh/internal/network/timing"
 	"qmesh/internal/network/transport"
@@ -35,7 +36,7 @@ func (meteredConn) SetWriteBuffer(int) error { return nil }
 
 // A relayMeter holds how many bytes of tunnel data the port had been given to relay by some time.
 type relayMeter struct {
-	bytes uint64
+	bytes directory.Relayed
 	at    time.Time
 }
 
@@ -43,7 +44,8 @@ type relayMeter struct {
 func (r *relayMeter) glance(m *Mesh) {
 	was := *r
 	if *r = (relayMeter{m.cfg.Port.Relayed(), time.Now()}); r.bytes != was.bytes && !was.at.IsZero() {
-		rate := int(float64(r.bytes-was.bytes) / r.at.Sub(was.at).Seconds())
+		perSecond := func(bytes int64) int64 { return int64(float64(bytes) / r.at.Sub(was.at).Seconds()) }
+		rate := directory.Relayed{Heeding: perSecond(r.bytes.Heeding - was.bytes.Heeding), Heedless: perSecond(r.bytes.Heedless - was.bytes.Heedless)}
 		m.step(func(n *overlay.Node, now time.Duration) { n.Relaying(now, rate) })
 	}
 }

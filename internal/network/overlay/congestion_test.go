@@ -150,3 +150,21 @@ func TestAHubThatIsBehindWithItsAnswersRepeatsFewChecks(t *testing.T) {
 		t.Errorf("it made %d checks in 3 s, with %d callers", asks, len(all))
 	}
 }
+
+// The one link that is left may lead to a liar, and no check tells of a proposal.
+func TestAGatewayKeepsMLinksToHubsThatWereCongested(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4, slices.Repeat([]int{1}, 5)...)
+	gateway := w.devices[4]
+	hubs := gateway.hubsOf()
+	w.forge = func(_ *device, m *Message) { m.Congestion = 1 }
+	w.pass(2 * timing.IdleCheck)
+	for _, hub := range hubs[1:] {
+		delete(hub.links, gateway.key)
+		delete(gateway.links, hub.key)
+		hub.do(func(now time.Duration) { hub.LinkDown(now, gateway.key) })
+		gateway.do(func(now time.Duration) { gateway.LinkDown(now, hub.key) })
+	}
+	w.pass(5 * time.Second)
+	gateway.wantLinks(hubs...)
+}

@@ -5,13 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/network/directory"
+
 	"qmesh/internal/base/lists"
 )
 
 // relayFor has a hub relay a call for a time, and reports whether it ever set a budget or a ration.
 func (w *world) relayFor(hub *device, span time.Duration) (limited bool) {
 	for range span / time.Second {
-		hub.do(func(now time.Duration) { hub.Relaying(now, 125_000) })
+		hub.do(func(now time.Duration) { hub.Relaying(now, directory.Relayed{Heeding: 125_000}) })
 		w.pass(time.Second)
 		limited = limited || hub.uplink.Level() > 0 || hub.uplink.Ration() > 0
 	}

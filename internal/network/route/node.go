@@ -145,8 +145,8 @@ func (n *Node) Flush() Effects {
 	}
 	n.rations.Enforce()
 	n.budgets.Enforce()
-	for _, p := range n.rations.Untold() { // past the budget, since this is what ends the congestion
-		n.prober.Send(p, p.Path, probe.Message{Ration: uint32(ev.Links.Ration)})
+	for _, t := range n.rations.Untold() { // past the budget, since this is what ends the congestion
+		n.prober.Send(t.To, t.To.Path, probe.Message{Ration: uint32(t.Bytes)})
 	}
 	for _, p := range n.peers.Touched() {
 		ev.Out.Snapshots = append(ev.Out.Snapshots, n.snapshot(p))
@@ -162,7 +162,7 @@ func (n *Node) snapshot(p *peers.Peer) Snapshot {
 	s := Snapshot{
 		Key: p.Key, Limit: p.Limit, Relayed: p.Path.Relayed(), Hops: slices.Clone(p.Proven()), Gone: n.peers.Find(p.Key) != p,
 		NeedsTCP: !n.ev.Within(timing.Idle, p.HeardByUDP), Turn: max(n.crowd.Turn(p), n.crowd.FarTurn(p)), Way: packet.Way{Local: n.peers.IsLocal(p), Serial: p.Serial()},
-		Rationed: n.rations.Limit(p),
+		Rationed: n.rations.Limit(p), CutOff: n.rations.HasCutOff(p),
 	}
 	if !n.search.Searching(p) {
 		s.Hop, s.Relays = p.Path.Hop, slices.Clone(p.Path.Through())

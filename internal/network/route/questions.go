@@ -113,3 +113,9 @@ func (n *Node) Admit(now time.Duration, from Hop, newcomer bool) bool {
 func (n *Node) HandshakeWait(now time.Duration, from netip.Addr, waited time.Duration) time.Duration {
 	return n.At(now).handshakes.Wait(from, waited, n.budgets.Congested())
 }
+
+// Rations reports whether a ration could lessen the data that comes from a hop: that takes a member, and one that keeps to it.
+func (n *Node) Rations(from Hop) bool {
+	p := n.peers.Owner(from)
+	return p != nil && n.ev.View.Known(p.Key) && !n.rations.HasCutOff(p)
+}

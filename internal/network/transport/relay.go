@@ -33,9 +33,18 @@ type relayed struct {
 	from, to *entry
 }
 
+// countToRelay counts a tunnel's packets that do not go by the table. from may be nil.
+func (m *Mux) countToRelay(from *entry, bytes int) {
+	if member(m.config.View(), from) == nil || from.CutOff {
+		m.counts.heedless.Add(int64(bytes))
+	} else {
+		m.counts.heeding.Add(int64(bytes))
+	}
+}
+
 func (m *Mux) relayTunnel(job relayed) {
 	r, began, sender := &m.relay, m.now(), packet.IDOf(job.from.Key)
-	m.counts.toRelay.Add(uint64(len(job.Data)))
+	m.counts.heeding.Add(int64(len(job.Data)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {

@@ -6,13 +6,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 )
 
 // throughOneRelay returns the only relay between three senders and a receiver, and a function that has the senders offer so many packets in a second.
-func throughOneRelay(t *testing.T, offered []int) (relay *slowHost, offer func() (got [3]int64)) {
-	c := newCrowd(t, 1, 5, 1)
+func (c *crowd) throughOneRelay(t *testing.T, offered []int) (relay *slowHost, offer func() (got [3]int64)) {
 	receiver, relay := c.hosts[3], c.hosts[4]
 	for _, h := range c.hosts[:relay.index] {
 		h.overlay.follow(relay.overlay, true)
@@ -65,7 +65,7 @@ func throughOneRelay(t *testing.T, offered []int) (relay *slowHost, offer func()
 func TestAFullRelayIsSharedFairly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		offered := []int{10_000, 2000, 100}
-		relay, offer := throughOneRelay(t, offered)
+		relay, offer := newCrowd(t, 1, 5, 1).throughOneRelay(t, offered)
 		wire := make(chan struct{}, 1)
 		relay.toll.Store(new(func() {
 			wire <- struct{}{}
@@ -84,20 +84,36 @@ func TestAFullRelayIsSharedFairly(t *testing.T) {
 func TestARationHoldsHeavySendersBackUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		offered := []int{2000, 1000, 100}
-		relay, offer := throughOneRelay(t, offered)
+		relay, offer := newCrowd(t, 1, 5, 1).throughOneRelay(t, offered)
 		relay.overlay.change(func() { relay.overlay.links.Ration = 200_000 })
 		offer()
-		given := relay.Relayed()
+		given := relay.Relayed().Heeding
 		if got := offer(); max(got[0], got[1]) > 220 || min(got[0], got[1]) < 170 || got[2] < 99 {
 			t.Errorf("of %v packets, %v arrived", offered, got)
 		}
-		if given = relay.Relayed() - given; given < 450_000 || given > 600_000 {
+		if given = relay.Relayed().Heeding - given; given < 450_000 || given > 600_000 {
 			t.Errorf("the senders gave the relay %d bytes", given)
 		}
 		relay.overlay.change(func() { relay.overlay.links.Ration = 0 })
 		time.Sleep(5 * time.Second)
 		if got := offer(); got[0] < 1990 {
 			t.Errorf("afterwards %v arrived", got)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestWhatABarredKeyWantsRelayedIsCountedApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t, 1, 5, 1)
+		relay, offer := c.throughOneRelay(t, []int{1000, 100})
+		v := *relay.view.Load()
+		v.Barred = map[wire.Key]struct{}{c.hosts[0].key: {}}
+		relay.view.Store(&v)
+		before := relay.Relayed()
+		offer()
+		if given := relay.Relayed(); given.Heedless-before.Heedless < 900_000 || given.Heeding-before.Heeding > 200_000 {
+			t.Errorf("it had been given %+v, and then %+v", before, given)
 		}
 		time.Sleep(time.Minute)
 	})

@@ -3,6 +3,7 @@ package load
 import (
 	"time"
 
+	"qmesh/internal/network/directory"
 	"qmesh/internal/network/timing"
 )
 
@@ -13,7 +14,7 @@ const (
 	soundings = 2
 	// leastRation still carries a terminal or a form.
 	leastRation = 4000
-	// If the hub stays full for mostFutile intervals at that, the flood is a stranger's, or its sender ignores the ration.
+	// If the hub stays full for mostFutile intervals at that, the flood is one that it cannot see.
 	// Only the other members would then be held back. So the ration is lifted, and rests for ever longer, from firstRest to mostRest.
 	mostFutile          = 3
 	firstRest, mostRest = 20 * time.Second, 5 * time.Minute
@@ -26,11 +27,17 @@ type ration struct {
 	// relayed is how many bytes a second the hub was given to relay, up to relayedAt. filled is how many that was when the ration began.
 	relayed, filled int
 	relayedAt       time.Duration
+	// swamped is set if two thirds of all came from senders that no ration slows. A full link loses a third, so those alone would fill it.
+	swamped bool
 	// wasFull is the gauge's last word. One interval is too little, since answers that a new queue has only delayed count as lost in it.
 	wasFull bool
 	// futile counts the intervals in which the least ration has left the hub full, since its queue was short.
 	futile int
 	rest   timing.Backoff
+}
+
+func (r *ration) note(now time.Duration, given directory.Relayed) {
+	r.relayed, r.relayedAt, r.swamped = int(given.Heeding), now, given.Heedless > 2*given.Heeding
 }
 
 func (r *ration) relaysMuch(now time.Duration) bool {
@@ -41,6 +48,8 @@ func (r *ration) relaysMuch(now time.Duration) bool {
 func (r *ration) tend(now time.Duration, g *gauge) (changed bool) {
 	was, full := r.bytes, g.full()
 	switch {
+	case r.swamped && full:
+		r.bytes = 0
 	case r.bytes == 0:
 		if full && r.wasFull && r.relaysMuch(now) && now >= r.rest.At {
 			r.bytes, r.filled, r.futile = r.relayed/2, r.relayed, 0

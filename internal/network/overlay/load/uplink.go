@@ -73,11 +73,11 @@ func (u *Uplink) Ration() int { return u.ration.bytes }
 
 // Relaying takes how many bytes a second the device is given to relay. A hub in calm makes
 // hardly any checks, so one that relays much makes a few, or it would not see its queue grow.
-func (u *Uplink) Relaying(bytes int) {
+func (u *Uplink) Relaying(given directory.Relayed) {
 	if !u.hubs.HasSelf() {
 		return
 	}
-	if u.ration.relayed, u.ration.relayedAt = bytes, u.ev.Now; bytes >= leastRelayed && !u.gauge.polling {
+	if u.ration.note(u.ev.Now, given); given.Heeding+given.Heedless >= leastRelayed && !u.gauge.polling {
 		u.poll(soundings)
 	}
 }

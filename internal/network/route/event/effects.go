@@ -60,6 +60,8 @@ type Snapshot struct {
 	Turn time.Duration
 	// Rationed is set if the peer is a relay that has room for only so much, and the node must see the data that is given to it.
 	Rationed bool
+	// CutOff is set if the peer ignores this hub's ration, and the node must see the data that it wants relayed.
+	CutOff bool
 	// Gone is set once the peer is forgotten.
 	Gone bool
 }

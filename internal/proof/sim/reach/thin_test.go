@@ -82,18 +82,11 @@ func TestAnEntryCrossesHubsThatRelayedDataOverfills(t *testing.T) {
 func TestARationThatFreesNothingIsLifted(t *testing.T) {
 	t.Parallel()
 	w, vans := thinRelays(3)
-	var flood func()
-	flood = func() {
-		for _, hub := range w.hubs {
-			vans[2].Host.Send(hub.Host.Endpoint(simnet.Port+1), nil, 1200)
-		}
-		w.net.After(6500*time.Microsecond, flood)
-	}
 	var carried int
 	pour(vans[0], vans[1], report, 15*ms)
 	countData(vans[1], &carried)
 	w.pass(5 * time.Second)
-	flood()
+	floodHubs(vans[2], 6500*time.Microsecond)
 	carried = 0
 	w.pass(time.Minute)
 	share := float64(carried) / 60 / 80_000
