@@ -59,6 +59,7 @@ A swarm of `retired-tablets`, with each removal's signatures given at once, took
 
 An independent tester (a model) found that a liar can still delay a list of 129 to 500 keys. A removal of 302 named a member that was added 2 s before, and a lone laptop's one link was to a hub that withheld that entry.
 The laptop could not read the packed list, and waited 6.5 s for another link. That is what such a list took before, but I had written that it could no longer happen.
+A device that cannot read such a datagram now also asks its sender, a second later and with no link. That brings the missing entry and the whole list: see `TestALyingFeedDelaysAnUnreadableListByASecond`. If that sender lies too, the wait is as before.
 
 ## What is left
 

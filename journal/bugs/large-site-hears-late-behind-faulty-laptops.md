@@ -10,4 +10,4 @@
 
 **Tests.** `TestADeviceOfALargeSiteWhoseSourcesAllLieHearsInTime`.
 
-**What is left.** A lost check is not repeated.
+**A lost check** was at first not repeated. It is now made again each second, up to three times, until the device shows the gateway's digest. That costs three more checks for each device that is off. `TestAGatewayRepeatsTheChecksOfItsRollThatAreLost` shows it.

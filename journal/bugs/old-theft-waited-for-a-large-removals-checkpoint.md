@@ -5,5 +5,5 @@
 - **Cause.** Beyond the newest 32 entries, only large removals were sent as orders. The theft came in the checkpoint, among the 9,000 keys.
 - **Fix.** A device that has missed over 1,024 keys in large removals is sent the small ones' orders too. Each link brings the newest 32, and the link whose turn it is brings the newest 256. The theft took 1.6 s.
 - **Cost.** About a kilobyte for each such order. The hub decodes up to 8,192 entries once, when the first such device calls.
-- **What is left.** A removal that is older than those, or that admins signed whom the device has not heard of, still waits for the checkpoint. `TestKnownIssueALargeRemovalByUnheardOfAdminsWaitsForTheCheckpoint` shows the second case. Its cure is for the ledger to judge orders by the admins that a checkpoint's first piece brings, which was not tried.
+- **What was left.** A removal that was older than those, or that admins signed whom the device had not heard of, [still waited](removal-by-new-admins-waited-for-the-checkpoint.md).
 - **Test.** `TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval` in `internal/core/replica`.

@@ -200,6 +200,9 @@ func (r *Replica) receivePacked(from wire.Key, kind Kind, payload []byte) error 
 func (r *Replica) askForWhole(from wire.Key, kind Kind, unknown []keypack.Prefix) {
 	l := r.link(from)
 	if l == nil { // a datagram, whose order the feed should hold too
+		if kind == KindUrgent && r.hint == (wire.Key{}) { // but the feed may be withholding it
+			r.hint, r.hintAt = from, r.now.Boot+turn
+		}
 		if l = r.link(r.feed); l == nil || kind != KindUrgent {
 			return
 		}

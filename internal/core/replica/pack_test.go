@@ -171,3 +171,24 @@ func TestLargeRemovalsReachDevicesThatKnowOtherMembers(t *testing.T) {
 		t.Error("every packed message could be read")
 	}
 }
+
+func TestALyingFeedDelaysAnUnreadableListByASecond(t *testing.T) {
+	m := newMesh(t, 3, 301)
+	d, liar, hub := m.start(laptop(1, 1)), m.start(gateway(1)), m.start(gateway(2))
+	m.link(d, liar)
+	m.tamper = func(from, to *device, body []byte) []byte {
+		if from == liar || to == liar {
+			return nil
+		}
+		return body
+	}
+	hub.take(records(m.org.Append(m.org.Add(newcomer("new")))))
+	m.run(time.Second, nil)
+	keys, _ := m.leavers(3, 301)
+	keys = lists.SortedSet(append(keys, m.org.Key("new")))
+	hub.take(m.org.Removal(keys, m.org.Admins[:5]...))
+	if d.hear(hub.key, hub.urgent[len(hub.urgent)-1].Brief) == nil {
+		t.Fatal("it read the list")
+	}
+	m.await("it bars every key", 3*time.Second/2, func() bool { return lists.Every(keys, d.view.IsBarred) })
+}

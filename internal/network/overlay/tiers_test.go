@@ -140,6 +140,22 @@ func TestADeviceOfALargeSiteWhoseSourcesAllLieHearsInTime(t *testing.T) {
 	}
 }
 
+func TestAGatewayRepeatsTheChecksOfItsRollThatAreLost(t *testing.T) {
+	w, site := campus(t, 500)
+	d, toLose := w.plain(8), 2
+	for _, p := range d.place.Sources {
+		w.byKey[p.Key].lying = true
+	}
+	w.drops = func(from, to *device, s Send) bool {
+		if from == site[0] && to == d && s.Message.Kind == Ask {
+			toLose--
+			return toLose >= 0
+		}
+		return from == d && to == site[0] && s.Message.Kind == Ask // or a routine check might bring the order
+	}
+	w.wantBarred(site[0].sign(), Promise-3*time.Second, d)
+}
+
 func TestUpgradedDevicesDoNotCountOnThoseThatTheLogHasLeftBehind(t *testing.T) {
 	w, site := campus(t, 20)
 	keys := sortedKeys(site[1:])
