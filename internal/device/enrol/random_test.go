@@ -68,16 +68,17 @@ func TestRandomRollOuts(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				r := newRollOut(t, seed)
-				for range 80 {
-					r.step()
-					time.Sleep(time.Duration(r.dice.IntN(1500)) * time.Millisecond)
-				}
-				r.finish()
-			})
+			synctest.Test(t, func(t *testing.T) { newRollOut(t, seed).play() })
 		})
 	}
+}
+
+func (r *rollOut) play() {
+	for range 80 {
+		r.step()
+		time.Sleep(time.Duration(r.dice.IntN(1500)) * time.Millisecond)
+	}
+	r.finish()
 }
 
 func newRollOut(t *testing.T, seed uint64) *rollOut {

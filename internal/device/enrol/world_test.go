@@ -37,6 +37,8 @@ type world struct {
 	reports  map[wire.Key]int
 	// log holds the additions by code.
 	log []Use
+	// overhear, if it is set, is shown each message that arrives, but for the first hub's.
+	overhear func(to *machine, body []byte)
 }
 
 // A machine's fields belong to the world's lock.
@@ -217,6 +219,9 @@ func (m *machine) Send(to wire.Key, _ packet.Channel, body []byte) {
 		if w.rand.Float64() < w.loss {
 			return
 		}
+	}
+	if w.overhear != nil && m != w.hubs[0] && target != w.hubs[0] {
+		w.overhear(target, body)
 	}
 	for range 1 + w.rand.IntN(20)/19 {
 		time.AfterFunc(time.Duration(10+w.rand.IntN(40))*time.Millisecond, func() { target.deliver(m.key, body) })

@@ -28,6 +28,8 @@ type line struct {
 	queued time.Duration
 	loses  func(message []byte) bool
 	due    map[time.Duration][]func()
+	// forges is set if the sender lies. What false parity rebuilds is dropped, as the cipher would.
+	forges bool
 
 	offer     Offer
 	store     Store[int, []byte]
@@ -129,10 +131,13 @@ func (l *line) take(m []byte) {
 func (l *line) open(m []byte) {
 	id := IDOf(m)
 	if !bytes.Equal(m, l.sent[id]) {
+		if l.forges {
+			return
+		}
 		l.t.Fatalf("message %v is not what was sent", id)
 	}
 	opened := l.receiver.Note(l.now, id.Session, [][]byte{bytes.Clone(m)})
-	if _, replayed := l.cameAt[id]; len(opened) == 0 && !replayed {
+	if _, replayed := l.cameAt[id]; len(opened) == 0 && !replayed && !l.forges {
 		l.t.Fatalf("message %v was taken for a spare", id)
 	} else if !replayed {
 		l.cameAt[id] = l.now
