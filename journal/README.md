@@ -16,6 +16,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [approving-once](approving-once.md) | How can proposals and approvals interleave over days without anyone signing twice? |
 | [five-approvals](five-approvals.md) | Why could five admins approve a change for ever, and what did rejections cost a removal? |
 | [approvals](approvals.md) | How does consent outlast its entry, and why must an approved change sometimes wait? |
+| [notices](notices.md) | How does an admin propose a change without voting for it, in a format that was already released? |
 | [delegation](delegation.md) | How can a helpdesk change devices with no admin asked, and no new signer? |
 | [leavers](leavers.md) | How can a sync tell a leaver from a row that an export has lost, and who hears when it cannot? |
 | [evidence-of-leaving](evidence-of-leaving.md) | What is evidence that someone has left? |

@@ -49,8 +49,8 @@ func TestAgentsLandChangesPastARejectedOneAndASlowOne(t *testing.T) {
 	c.sees(deskOf(3), slow, 1)
 	c.as(3, deskOf(3), "reject", removal)
 	c.as(3, deskOf(3), "approve", tag, rule)
-	if item := c.sees(deskOf(2), rule, 2); !slices.Equal(item.Voted, []string{"admin1"}) {
-		t.Errorf("only its proposer should have voted for an undecided change: %v", item.Voted)
+	if item := c.sees(deskOf(2), rule, 2); len(item.Voted) > 0 {
+		t.Errorf("nobody should have voted for an undecided change: %v", item.Voted)
 	}
 	c.sees(deskOf(2), tag, 2)
 	c.as(2, deskOf(2), "approve", tag, rule)

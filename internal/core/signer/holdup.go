@@ -44,7 +44,7 @@ func (b *board) lackOf(n *chain.Node) lack {
 	a := b.Head.Roster.Authority()
 	votes, free, doubted, mayHelp := a.K, safety.AdminKeys(a), b.doubted(), safety.AdminKeys(a)
 	if n != nil {
-		votes, free = max(n.Needs()-len(n.Backers()), shortfall(n), 1), lists.Without(free, n.Backers())
+		votes, free = max(n.Needs()-len(votingBackers(n)), shortfall(n), 1), lists.Without(free, votingBackers(n))
 	}
 	if n != nil && shortfall(n) == 0 { // or else a voter who has signed it can still open a term that needs no denials
 		doubted, mayHelp = lists.Filter(doubted, func(h *held) bool { return b.front(n) == n && !slices.Contains(n.Header.Drops, h.id) }), free

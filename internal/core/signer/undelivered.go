@@ -53,7 +53,7 @@ func (s *Session) Testify(mayBeOld bool) challenge.Testimony {
 		ballots = append(ballots, safety.Ballot{Entry: e, Vote: chain.Vote{Entry: e.Header.Hash()}})
 	}
 	for _, b := range ballots {
-		if s.rules.Passes(s.Head, b) {
+		if s.rules.Passes(s.Head, b) && !s.rules.OnlyNoticed(b.Vote.Entry) {
 			t.Voted = append(t.Voted, challenge.Vote{Slot: b.Entry.Header.Slot, Entry: b.Vote.Entry})
 		}
 	}

@@ -169,5 +169,6 @@ func adviseOnDoubts(doubts []signer.Doubt) (lines []string) {
 	}
 	return append(lines,
 		fmt.Sprintf("    You ask the other admins. If none completed it, approve the later change with '--never-saved %s'.", strings.Join(ids, ",")),
-		"    If one did, the admins approve the rejected change again.")
+		"    If one did, the admins approve the rejected change again.",
+		"To be spared this next time, keep 'qmesh agent' running. Your key then votes only for what a quorum has approved.")
 }

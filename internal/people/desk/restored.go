@@ -202,7 +202,7 @@ func (d *Desk) checkVotes(ctx context.Context, admin wire.Key, bundle []byte) er
 	}
 	newVote := func(r chain.Record) bool {
 		n := l.Node(r.Entry.Header.Hash())
-		return slices.ContainsFunc(r.Votes, func(v chain.Vote) bool { return v.Admin == admin }) && (n == nil || !n.Voted(admin))
+		return slices.ContainsFunc(r.Votes, func(v chain.Vote) bool { return v.Admin == admin && (n == nil || n.Lacks(v)) })
 	}
 	if !slices.ContainsFunc(b.Records, newVote) {
 		return nil
