@@ -6,7 +6,7 @@
 - **Fix.** In such a term a change comes after all that any saved chain puts ahead of it. Clocks break only ties and contradictions.
 - **First tries.** Counting only the chains of the forked term left 2 of 1,348 runs out of order, since a chain can go on in a later term. One of those still failed while a contradicted step also cut the rest of its chain loose. Of 15,400 later runs, one showed a fork that went unseen because one side was accepted, and so not listed.
 - **The simulator** now checks the order in those runs too. It excuses a pair in four cases: the vouchers sealed a rival chain, the change was passed only thanks to a double-signer, saved chains together have the other order, or no signer knew that the chain was saved.
-- **Still open.** A thaw has room for one safe step of the admins. It leaves a second saved change of admins to the next entry, and still carries later changes. One of those 15,400 runs did so, and the check does not excuse it. Nor does it excuse an ordinary opener that lists a saved entry without its parent, after the vouchers have sealed that parent's rival.
-- **The last sweep** was `-seeds 172000000:172004000`, with 7,700 runs. None forked or lost a change. Two showed that opener, and 29 had an excused pair. Before the last fix to the order, 3,000 storms with restores from seed 160000000 all passed.
+- **Two more ways** showed in later runs: [a second change of admins](thaw-logs-a-second-change-of-admins-late.md), and [a stranded parent](opener-reorders-a-stranded-chain.md).
+- **The last sweep** was `-seeds 172000000:172004000`, with 7,700 runs. None forked or lost a change. Two showed the stranded parent, and 29 had an excused pair. Before the last fix to the order, 3,000 storms with restores from seed 160000000 all passed.
 - **Cost.** Where the two orders differ, this release's tools and the last one's refuse each other's thaws. A quorum must then use one release.
 - **Test.** Four seeds in `TestSeedsInWhichAChangeWasPassedOver`, in `internal/proof/sim`.

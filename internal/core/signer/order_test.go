@@ -279,3 +279,24 @@ func TestAnOpenerThatListsTheHeadCrashesNoTool(t *testing.T) {
 	w.approve(w.mesh, "", 1, 2, 3, 4)
 	w.expect("first", "next")
 }
+
+// The proposers' clocks run backwards, so only the saved parent shows which change came first.
+func TestAnAdminBringsASavedEntryToADeskThatHasSealedItsRival(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.tick = -1
+	dark := w.mesh.Clone()
+	w.approve(dark, w.propose(3, dark, w.add("first")), 1)
+	w.approve(dark, w.propose(3, dark, w.add("second")), 1)
+	w.records[1] = nil
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("rival")), 1)
+	for range 2 {
+		for _, admin := range []int{3, 2} {
+			_ = w.tryApprove(admin, w.mesh, "")
+		}
+		w.pardon(1, 2, 3)
+	}
+	w.expectAdded("rival", "first", "second")
+	if w.begin(3, w.mesh); len(w.records[3].Witnessed) > 0 {
+		t.Errorf("the record keeps %d entries whose changes have landed", len(w.records[3].Witnessed))
+	}
+}

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -148,6 +149,36 @@ func TestAThawLeavesASavedRetirementThatItHasNoRoomForToTheNextEntry(t *testing.
 	}
 	if n := len(w.mesh.Roster().Authority().Admins); n != 3 {
 		t.Fatalf("%d admins serve\n%s", n, w)
+	}
+}
+
+func TestWhatWasSavedBehindARetirementThatAThawLeavesOutWaitsWithIt(t *testing.T) {
+	w := bereft(t, 9)
+	a, b := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(a, w.propose(1, a, w.retiring(1, 2)), 2, 3, 4, 5)
+	w.records[5] = nil
+	s := w.begin(5, b)
+	for _, c := range []roster.Change{w.retiring(7, 8, 9), w.add("later")} {
+		item, err := s.Prepare(signer.Proposal{Change: c})
+		w.must(err)
+		w.must(s.Approve(item))
+	}
+	w.must(w.finish(s, b, signer.Options{}))
+	for _, item := range signer.Survey(b).Waiting {
+		w.approve(b, item.ID, 6, 7, 8, 9)
+	}
+	w.sync(a, b)
+	w.stalled = false
+	w.pardon(5, 1, 2, 3, 4, 6)
+	for turn := range 21 {
+		if admin := 3 + turn%7; w.mesh.Roster().Authority().IsAdmin(w.key(admin).Public()) {
+			_ = w.tryApprove(admin, w.mesh, "")
+		}
+	}
+	w.expect("later")
+	retired := slices.IndexFunc(w.logged(), func(c roster.Change) bool { return len(c.DropAdmins) == 3 })
+	if added := slices.IndexFunc(w.logged(), func(c roster.Change) bool { return len(c.Add) > 0 }); retired < 0 || added < retired {
+		t.Errorf("the retirement is change %d, and what was saved behind it is change %d", retired, added)
 	}
 }
 

@@ -18,6 +18,9 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 		171000561:  "a thaw reversed a saved chain whose rival was in an accepted entry's slot",
 		1170002000: "three saved chains contradicted each other",
 		150000517:  "a thaw reversed the rest of a saved chain that another contradicted",
+		170003593:  "a thaw left a second change of admins to the next entry, and carried later changes",
+		172001628:  "an opener listed a stranded entry's child, and not the entry",
+		172001715:  "the same happened to a stranded entry's saved opener",
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -25,21 +28,5 @@ func TestSeedsInWhichAChangeWasPassedOver(t *testing.T) {
 				t.Errorf("seed %d, in which %s: %v", seed, cause, r.Failure)
 			}
 		})
-	}
-}
-
-// A thaw has room for one safe step of the admins (A5). It leaves a second to the next entry, and still carries what came later.
-func TestKnownIssueAThawLogsASecondChangeOfAdminsLate(t *testing.T) {
-	if r := Run(170003593, nil); r.Failure == nil || r.Failure.Promise != InOrder {
-		t.Errorf("it no longer breaks the order (%v): take it out of the known issues", r.Failure)
-	}
-}
-
-// In each, the vouchers have sealed the rival of a saved entry. An opener then lists that entry's saved child, and not the entry.
-func TestKnownIssueAnOpenerReordersAChainThatADoubleSignerHasStranded(t *testing.T) {
-	for _, seed := range []uint64{172001628, 172001715} {
-		if r := Run(seed, nil); r.Failure == nil || r.Failure.Promise != InOrder {
-			t.Errorf("seed %d no longer breaks the order (%v): take it out of the known issues", seed, r.Failure)
-		}
 	}
 }

@@ -19,17 +19,22 @@ func (v *View) Full(n *chain.Node) bool {
 
 // overflow returns the changes that a quorum has signed and that an entry leaves to its successors, if any of them does not fit it.
 func (v *View) overflow(parent *chain.Node, e chain.Entry, ids []wire.Hash) (left []wire.Hash) {
-	room, full := chain.MaxCargo-len(e.Body), false
+	room := chain.MaxCargo - len(e.Body)
 	if v.largest <= room {
 		return nil
 	}
-	taken := lists.Set(ids)
+	return v.leftFor(parent, ids, func(c *roster.Change, _ wire.Hash) bool { return len(wire.Encode(c)) > room })
+}
+
+// leftFor returns the changes that a quorum has signed and that a child of parent lacks, if one of them has a reason to wait.
+func (v *View) leftFor(parent *chain.Node, ids []wire.Hash, waits func(*roster.Change, wire.Hash) bool) (left []wire.Hash) {
+	taken, full := lists.Set(ids), false
 	for _, n := range v.Nodes {
 		for i, id := range n.IDs {
 			c := &n.Changes[i]
 			if !taken[id] && v.signedByQuorum(id) && v.Ledger.Fate(id, c.Base, parent.Hash) == chain.Absent && !Repeats(parent.Roster, c) {
 				taken[id], left = true, append(left, id)
-				full = full || len(wire.Encode(c)) > room
+				full = full || waits(c, id)
 			}
 		}
 	}
@@ -39,10 +44,14 @@ func (v *View) overflow(parent *chain.Node, e chain.Entry, ids []wire.Hash) (lef
 	return left
 }
 
-// deferred returns the overflow of an opener, less any change that something in the opener would overtake. A thaw's retirements may.
+// deferred returns the overflow of an opener, or the saved changes that wait with a thaw's second step, less any change that something in the opener would overtake. A thaw's retirements may.
 func (s *Signer) deferred(c *candidate) ([]wire.Hash, error) {
 	left := s.overflow(c.parent, c.Entry, c.ids)
-	if left == nil {
+	if left == nil && len(c.Header.Convicts) > 0 {
+		left = s.leftFor(c.parent, c.ids, func(change *roster.Change, id wire.Hash) bool { return s.awaitsItsStep(c, change, id) })
+		left = lists.Filter(left, s.IsSaved)
+	}
+	if len(left) == 0 {
 		return nil, nil
 	}
 	order, err := s.Ledger.CarryOrder(s.listed(c), slices.Concat(c.ids, left)...)

@@ -51,6 +51,7 @@ type Record struct {
 	Format uint64 `cbor:"17,keyasint,omitempty"`
 	// Witnessed holds the votes that the admin has seen on entries above Seen: those that were saved, and those
 	// in Votes, of which it keeps only the header. So what one desk knew is never forgotten at the next.
+	// A saved entry that the log has passed by stays until its changes land.
 	Witnessed []chain.Record `cbor:"20,keyasint,omitempty"`
 	// Doubted holds the entries above Seen for which the admin may have voted before it lost its record. A device
 	// may drop a vote that is taken back, and then only the withdrawal is left to tell of it. They bind as votes do.
@@ -239,8 +240,8 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.Pledges = lists.Filter(r.Pledges, func(p Pledge) bool { return head.Roster.Unspent(p.Uses) })
 	}
 	r.endRecovery(l)
+	r.forgetWitnessed(l)
 	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
-	r.Witnessed = lists.Filter(r.Witnessed, func(w chain.Record) bool { return len(w.Votes) > 0 && Above(w.Entry.Header.Slot, r.Seen) })
 	r.Doubted = lists.Filter(r.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, r.Seen) })
 	if len(r.Votes) == 0 {
 		r.MotionVotes = nil
