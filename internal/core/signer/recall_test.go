@@ -103,3 +103,14 @@ func TestAReseatPastAWithdrawnRemovalTakesTheOwnersWord(t *testing.T) {
 		t.Fatalf("it is held up by something else: %v", err)
 	}
 }
+
+func TestAReseatThatIsTurnedDownAndCalledOffNoLongerWaits(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	id := w.reseat(1)
+	if w.reject(id, 1, 2, 3); w.listed(id) {
+		t.Errorf("it still waits: %v\n%s", w.item(id).Notes, w)
+	}
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("d")), 2)
+	w.expect("d")
+	w.expectReseated(false)
+}
