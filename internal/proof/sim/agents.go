@@ -147,20 +147,23 @@ func (d *debate) closingIsDisputed() bool {
 // That happens when several admins proposed one in a partition, or the admins have changed since. People must then decide it.
 func (d *debate) tooFewCanDeny(goals []string) bool {
 	head := d.oracle.head()
-	a, voters := head.roster.Authority(), map[wire.Hash][]wire.Key{}
+	a, voters, noticers := head.roster.Authority(), map[wire.Hash][]wire.Key{}, map[wire.Hash][]wire.Key{}
 	able := safety.AdminKeys(a)
 	for _, e := range filter(d.oracle.order, func(e *entry) bool { return safety.Above(e.Header.Slot, head.Header.Slot) }) {
 		for i, id := range e.IDs {
 			if d.oracle.logged(id) || slices.Contains(goals, signer.ID(&e.Changes[i]).Short()) {
 				continue
 			}
+			noticers[id] = append(noticers[id], e.noticers...)
 			if voters[id] = append(voters[id], e.voters...); e.Header.Admins != head.AdminsEntry() {
 				able = lists.Without(able, e.voters)
 			}
 		}
 	}
-	tooFew := func(voted []wire.Key) bool { return len(lists.Without(able, voted)) <= len(a.Admins)-a.K }
-	return len(able) < a.K || slices.ContainsFunc(slices.Collect(maps.Values(voters)), tooFew)
+	tooFew := func(id wire.Hash) bool { // a change with only notices needs no denials, though a notice is never denied
+		return len(voters[id]) > 0 && len(lists.Without(able, slices.Concat(voters[id], noticers[id]))) <= len(a.Admins)-a.K
+	}
+	return len(able) < a.K || slices.ContainsFunc(slices.Collect(maps.Keys(voters)), tooFew)
 }
 
 // completesARemoval reports whether a lower quorum would cut a device off, which a key signs only once its owner has been shown that.

@@ -28,6 +28,8 @@ func (w *world) storm() {
 		{honest && w.Removals, 1, w.stealByText},
 		{honest && w.Rejections, 2, w.reject},
 		{honest && w.Rejections, 2, w.secondThoughts},
+		{w.Words, 6, w.giveWord},
+		{w.Words, 2, w.regret},
 		{honest && w.Removals && w.Rejections, 3, w.allowQuarantine},
 		{honest && w.Removals && w.Rejections, 2, w.accuse},
 		{honest && w.Removals && (w.Rejections || w.AdminChanges), 1, w.collude},

@@ -75,7 +75,9 @@ func (o *oracle) live() []*entry {
 	})
 }
 
-func (e *entry) voted(a *admin) bool { return slices.Contains(e.voters, a.key()) }
+func (e *entry) voted(a *admin) bool {
+	return slices.Contains(e.voters, a.key()) || slices.Contains(e.noticers, a.key())
+}
 
 // held returns a surviving member's copy of an entry, or nil.
 func (w *world) held(e *entry) *chain.Node {
@@ -118,11 +120,13 @@ func (w *world) mayBeConfirmed(motion *entry) bool {
 }
 
 // liars returns how many a reseat must allow for. Where nobody has signed twice, the admins take each other's word.
+// Otherwise each recovered record adds one, since it may deny what it has forgotten.
 func (w *world) liars(a *roster.Authority) int {
 	if !w.oracle.suspects() {
 		return 0
 	}
-	return a.ReseatLiars()
+	forgetful := filter(w.present(a), func(admin *admin) bool { return admin.Record.Recovered() })
+	return a.ReseatLiars() + len(forgetful)
 }
 
 // reseatQuorum reports whether enough admins are present for a motion after base, and

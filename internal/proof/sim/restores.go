@@ -147,7 +147,7 @@ func (a *admin) attend(at *node) {
 	if lacked := s.Undelivered(); !lacked.Empty() {
 		at.take(lacked.Encode())
 	}
-	answer := must(s.Testify(false).Sign(w.scope, a.Key, challenge.Nonces(open)))
+	answer := must(s.Testify(a.cheat).Sign(w.scope, a.Key, challenge.Nonces(open)))
 	if at.r.Answer(at.clock(), answer) == nil {
 		w.say("%s answers %v at %s (recovered: %v)", a.name, w.nameAll(lists.Map(open, func(c challenge.Challenge) wire.Key { return c.Voucher })), at.name, answer.Recovered)
 		w.seen["attendances"]++
@@ -187,7 +187,8 @@ func (w *world) followTheRunbook() {
 	if len(waiting) == 0 {
 		return
 	}
-	for _, a := range filter(w.admins, (*admin).present) {
+	// A cheat answers too, and rules nothing out. The limits say what one can do by lying, or by staying away.
+	for _, a := range filter(w.admins, func(a *admin) bool { return a.present() || a.cheat && w.Restores }) {
 		a.returnCheckpoint(waiting[0])
 		if at := one(w, w.members(), (*node).usable); at != nil {
 			a.attend(at)

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"qmesh/internal/core/roster"
 )
 
 var (
@@ -99,6 +101,24 @@ func runRestores(seed uint64, trace io.Writer) Result {
 	s.Vouchers, s.Restores, s.OldRecords = pick(w.rng, 1, 1, 2, 3, 4, 4, 4, 7), true, w.chance(0.5)
 	s.Liars = pick(w.rng, 0, s.tolerated(), s.tolerated())
 	s.Cheats, s.Wild, s.OldDisks, s.Backups, s.Reseats, s.LostAdmins = 0, false, false, false, false, false
+	return w.run(s)
+}
+
+func TestRestoresWithWorse(t *testing.T) {
+	eachStorm(t, *restoreRuns/2, "attendances", runRestoresWithWorse)
+}
+
+// runRestoresWithWorse adds to the restores a reseat, disks that go back unnoticed, a dishonest admin, or several of those.
+func runRestoresWithWorse(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	s := drawScenario(w.rng)
+	s.Admins, s.Vouchers, s.Restores, s.OldRecords = pick(w.rng, 3, 5, 5, 9), pick(w.rng, 1, 2, 3, 4, 4, 7), true, w.chance(0.3)
+	s.Cheats, s.Liars, s.Wild, s.Backups, s.LostAdmins, s.Lease = 0, 0, false, false, false, roster.DefaultLease
+	worse := 1 + w.rng.IntN(7)
+	s.Reseats, s.OldDisks = worse&1 != 0, worse&2 != 0
+	if worse&4 != 0 {
+		s.Cheats, s.Admins = 1, max(s.Admins, 5) // a reseat tolerates no bad admin among fewer
+	}
 	return w.run(s)
 }
 
