@@ -48,12 +48,12 @@ func (s *Session) Behind() bool { return s.rules.Behind() }
 func (s *Session) Testify(mayBeOld bool) challenge.Testimony {
 	r := s.rules.Record
 	t := challenge.Testimony{Seen: r.Seen, Recovered: mayBeOld || r.Recovered()}
-	ballots := slices.Clip(r.Votes)
+	ballots := lists.Filter(r.Votes, func(b safety.Ballot) bool { return !s.rules.OnlyNoticed(b.Vote.Entry) })
 	for _, e := range r.Doubted {
 		ballots = append(ballots, safety.Ballot{Entry: e, Vote: chain.Vote{Entry: e.Header.Hash()}})
 	}
 	for _, b := range ballots {
-		if s.rules.Passes(s.Head, b) && !s.rules.OnlyNoticed(b.Vote.Entry) {
+		if s.rules.Passes(s.Head, b) {
 			t.Voted = append(t.Voted, challenge.Vote{Slot: b.Entry.Header.Slot, Entry: b.Vote.Entry})
 		}
 	}

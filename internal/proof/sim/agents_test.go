@@ -33,18 +33,12 @@ func runAgentsLanding(seed uint64, trace io.Writer) Result {
 	return w.run(s)
 }
 
-// In each, a rejecter's opener was taken for a voter's word, and nobody asked again for the denials that the voter needed.
+// In the first three, a rejecter's opener was taken for a voter's word, and nobody asked again for the denials that the voter needed.
+// The last took five commands from each admin, while proposers with agents still voted.
 func TestAgentsThatOnceStalled(t *testing.T) {
-	for _, seed := range []uint64{102273, 102684, 111899} {
+	for _, seed := range []uint64{102273, 102684, 111899, 106725} {
 		if r := runAgentsLanding(seed, nil); r.Failure != nil {
 			t.Errorf("seed %d: %v", seed, r.Failure)
 		}
-	}
-}
-
-// A removal is logged only after a fifth command each: one completes its order, one rejects what is ahead, and the rest wait for a voter's word.
-func TestKnownIssueALandingCanTakeFiveCommands(t *testing.T) {
-	if r := runAgentsLanding(106725, nil); r.Failure == nil || r.Failure.Promise != Lands {
-		t.Errorf("the run no longer misses its limit: %v", r.Failure)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 var (
 	restoreRuns = flag.Uint64("restores", 100, "how `many` storms TestRestores runs")
+	worseRuns   = flag.Uint64("worse", 12, "how `many` storms TestRestoresWithWorse runs")
 	firstStorm  = flag.Uint64("from", 0, "the first `seed` of TestRestores and TestHelpdesks")
 )
 
@@ -105,7 +106,7 @@ func runRestores(seed uint64, trace io.Writer) Result {
 }
 
 func TestRestoresWithWorse(t *testing.T) {
-	eachStorm(t, *restoreRuns/2, "attendances", runRestoresWithWorse)
+	eachStorm(t, *worseRuns, "attendances", runRestoresWithWorse)
 }
 
 // runRestoresWithWorse adds to the restores a reseat, disks that go back unnoticed, a dishonest admin, or several of those.

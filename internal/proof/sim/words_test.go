@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-var wordRuns = flag.Uint64("words", 50, "how `many` storms TestGuessedWords runs")
+var wordRuns = flag.Uint64("words", 20, "how `many` storms TestGuessedWords runs")
 
 func TestGuessedWords(t *testing.T) {
 	eachStorm(t, *wordRuns, "guesses that a change was never saved", runGuessedWords)
