@@ -209,12 +209,12 @@ func (n *node) unproven() bool {
 }
 
 // removeNewcomers is the runbook's last step, for restored vouchers that still cannot tell which entry they sealed.
-// It removes the devices that no roll call can hear from: those that a waiting change adds, and liars that withhold their answers.
+// It removes the devices that no roll call can hear from: those that a waiting change adds, those that are destroyed, and liars that withhold their answers.
 func (w *world) removeNewcomers() {
 	for _, at := range filter(w.members(), func(n *node) bool { return w.Restores && n.unproven() }) {
 		for _, n := range w.nodes {
 			_, member := at.view.Roster.Member(n.key)
-			if silent := member && n.mute || !member && slices.Contains(w.plans.enrolled, n); !silent || at.view.IsBarred(n.key) {
+			if silent := member && (n.mute || n.destroyed) || !member && slices.Contains(w.plans.enrolled, n); !silent || at.view.IsBarred(n.key) {
 				continue
 			}
 			n.stolen = true
