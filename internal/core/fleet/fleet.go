@@ -7,6 +7,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,8 @@ type Surroundings struct {
 	Lost bool
 	// Departures counts the times that the device has left a LAN.
 	Departures uint64
+	// Address is the device's own on its LAN, if that is known.
+	Address netip.Addr
 }
 
 // A Send is a datagram for a peer's Receive.
@@ -119,15 +122,17 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		return n.out, n.tick()
 	}
 	voucher := v.IsVoucher(v.Self)
-	n.onSite = n.onSite || voucher || n.recognisesSite(self, around.Nearby)
+	n.onSite = n.onSite || voucher || n.recognisesSite(self, around)
+	n.noteArrival(self, around.Nearby)
 	if !voucher && !n.leads(self, around) {
 		n.ledAt = now
 	}
-	if speaks := voucher || self.IsStandby() || now-n.ledAt > n.round; speaks && !v.Syncing {
+	if speaks := voucher || self.IsStandby() && !n.onBench || now-n.ledAt > n.round; speaks && !v.Syncing {
 		n.pulse = n.takePulse(self, around)
 		n.speak(around.Hubs)
 	}
 	if voucher {
+		n.tellOfBench()
 		n.introduce()
 		n.judge(around.Lost)
 	} else {
@@ -135,7 +140,6 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		n.endOwnAlarm(self.Networks[0], around.Lost)
 	}
 	n.pingDarkSites()
-	n.noteArrival(self, around.Nearby)
 	n.tellErrands()
 	return n.out, n.tick()
 }
@@ -189,6 +193,8 @@ func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []by
 		n.sayWhere(from)
 	case kindArrived, kindUnmet:
 		n.heardWhere(from, body[0] == kindArrived)
+	case kindOnBench:
+		n.heardOfBench(from)
 	case kindRenewal:
 		decoded(body, n.renewed)
 	}

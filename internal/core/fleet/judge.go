@@ -61,6 +61,8 @@ type speaker struct {
 	// lease is the longest that its site can have been granted, and grace is for how long after it was heard.
 	// A site that is silent hears of no new length.
 	lease, grace time.Duration
+	// benchedAt is when it last said that it waits at another site, or 0.
+	benchedAt time.Duration
 }
 
 // A speaker that keeps in touch is never older than three rounds here.
@@ -154,6 +156,7 @@ func (n *Node) isVoucher(sp *speaker) bool { return n.view.IsVoucher(sp.key) }
 func (n *Node) best(s *site) (best *speaker) {
 	for _, sp := range s.speakers {
 		switch {
+		case n.benched(sp):
 		case sp.voucher() && !n.late(sp):
 			return sp
 		case best != nil && !best.known && n.bygone(s, sp):
@@ -161,7 +164,7 @@ func (n *Node) best(s *site) (best *speaker) {
 			best = sp
 		}
 	}
-	if best != nil && s.former.heardAfter(best) {
+	if best == nil && slices.ContainsFunc(s.speakers, n.benched) || best != nil && s.former.heardAfter(best) {
 		return &s.former
 	}
 	return best
@@ -213,7 +216,7 @@ func (n *Node) listen() (mostLate bool) {
 			}
 		}
 		if best := n.best(s); best != nil && n.late(best) {
-			late += len(lists.Filter(s.speakers, n.isVoucher))
+			late += len(lists.Filter(s.speakers, func(sp *speaker) bool { return n.isVoucher(sp) && n.late(sp) }))
 		}
 		n.listenForStandby(s)
 	}

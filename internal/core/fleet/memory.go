@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -115,11 +116,13 @@ type Expectations struct {
 	Standbys []string `cbor:"3,keyasint,omitempty"`
 	// Arrived is set if it is a gateway that has met its site.
 	Arrived bool `cbor:"4,keyasint,omitzero"`
+	// SiteAddress is its own address on its site's LAN.
+	SiteAddress []byte `cbor:"5,keyasint,omitempty"`
 }
 
 // Expectations returns them as of the last Tick. They seldom change.
 func (n *Node) Expectations() Expectations {
-	e := Expectations{Vouchers: n.touched || n.touchedBefore, Arrived: n.arrived}
+	e := Expectations{Vouchers: n.touched || n.touchedBefore, Arrived: n.arrived, SiteAddress: n.siteAddress.AsSlice()}
 	for _, s := range n.sites {
 		if len(s.speakers) == 1 && n.best(s) != nil {
 			e.StandIns = append(e.StandIns, s.network)
@@ -136,6 +139,7 @@ func (n *Node) Expect(now time.Duration, v *view.View, e Expectations) {
 	n.begin(now, v)
 	n.list()
 	n.touchedBefore, n.arrived = e.Vouchers, e.Arrived
+	n.siteAddress, _ = netip.AddrFromSlice(e.SiteAddress) // there may be none
 	for _, s := range n.sites {
 		s.awaited = slices.Contains(e.StandIns, s.network)
 		s.standbySpeaks = slices.Contains(e.Standbys, s.network)

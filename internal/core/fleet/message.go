@@ -21,6 +21,7 @@ const (
 	kindArrived
 	kindRenewal
 	kindUnmet
+	kindOnBench
 )
 
 const (

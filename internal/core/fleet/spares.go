@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -16,6 +18,9 @@ const askSpareEvery = time.Second
 type spares struct {
 	// arrived is set once this device is a gateway that has met its site.
 	arrived bool
+	// onBench is set while this device is a spare that waits at another site. It last told the vouchers so at benchToldAt.
+	onBench     bool
+	benchToldAt time.Duration
 	// arrivals holds what gateways have said of that, and spareAskedAt when each was last asked.
 	arrivals     map[wire.Key]bool
 	spareAskedAt map[wire.Key]time.Duration
@@ -27,7 +32,48 @@ func (n *Node) noteArrival(self *roster.Member, nearby []wire.Key) {
 		return
 	}
 	met := n.atHome(self, nearby)
-	n.arrived = met > 0 && met >= min(2, n.computersOf(self.Networks[0]))
+	n.arrived = met > 0 && met >= min(2, n.censusOf(self).computers)
+	n.onBench = !n.arrived && n.waitsElsewhere(self, nearby)
+}
+
+// waitsElsewhere needs more than that a gateway has not met its site, since one in a data centre never does.
+// It must be beside another site's voucher, and have taken or be about to take the place of a gateway that is not beside it.
+func (n *Node) waitsElsewhere(self *roster.Member, nearby []wire.Key) bool {
+	vouchers := lists.Filter(nearby, n.view.IsVoucher)
+	if len(vouchers) == 0 || n.atHome(self, vouchers) > 0 {
+		return false
+	}
+	site := n.censusOf(self)
+	return site.computers > 0 && (site.vouchers > 1 || self.IsStandby() || n.view.Roster.Heirs()[self.Key])
+}
+
+// tellOfBench keeps the vouchers from taking this one's pulse for its site's. It must give one all the same, to be told of the others.
+func (n *Node) tellOfBench() {
+	if !n.onBench || n.benchToldAt != 0 && n.now-n.benchToldAt < n.round {
+		return
+	}
+	n.benchToldAt = n.now
+	n.heardOfBench(n.view.Self)
+	for _, key := range lists.Without(n.authority().Vouchers, []wire.Key{n.view.Self}) {
+		n.send(key, encode(kindOnBench, n.timestamp()))
+	}
+}
+
+func (n *Node) heardOfBench(from wire.Key) {
+	if !n.view.IsVoucher(from) || !n.view.IsVoucher(n.view.Self) {
+		return
+	}
+	n.list()
+	for _, s := range n.sites {
+		if i := slices.IndexFunc(s.speakers, func(sp *speaker) bool { return sp.key == from }); i >= 0 {
+			s.speakers[i].benchedAt = n.now
+		}
+	}
+}
+
+// benched reports whether a voucher's last pulse came from another site than its own.
+func (n *Node) benched(sp *speaker) bool {
+	return sp.benchedAt != 0 && (!sp.known || sp.heard-sp.benchedAt < n.lateAfter())
 }
 
 // Away returns the gateways among some members that cannot be taken to be at their sites. It asks each that has not said that it is. Poll it.

@@ -75,3 +75,27 @@ func TestASiteThatFilesRenewHasNotLapsed(t *testing.T) {
 		t.Errorf("after those leases too: %+v", site)
 	}
 }
+
+func TestAGatewayOnTheBenchDoesNotHideItsDarkSite(t *testing.T) {
+	t.Parallel()
+	for _, replaces := range []bool{false, true} {
+		w := settled(t, 7)
+		old, others := w.gateways[6], w.gateways[:6:6]
+		signer := wire.KeyFromSeed(wire.Digest("test/1", "spare"))
+		spare := &device{key: signer.Public(), signer: signer, site: old.site, around: Surroundings{Hubs: w.hubs, Nearby: []wire.Key{others[0].key}}}
+		c := roster.Change{AddVouchers: []wire.Key{spare.key}, Add: []roster.Member{{Key: spare.key, Tunnel: wire.TunnelKey(spare.key), Name: "spare", Networks: []string{old.site}}}}
+		if replaces {
+			c.Remove, c.Replaces = []wire.Key{old.key}, old.key
+		}
+		w.apply(roster.Change{Format: 2})
+		w.apply(c)
+		w.restart(spare)
+		w.gateways, w.byKey[spare.key], old.off = append(w.gateways, spare), spare, true
+		w.run(2 * promise)
+		w.want(others, old, Dark, "site-dark site6")
+
+		spare.around.Nearby = []wire.Key{w.laptops[12].key, w.laptops[13].key}
+		w.run(promise)
+		w.want(others, old, map[bool]Health{false: Degraded, true: OK}[replaces], "site-back site6")
+	}
+}

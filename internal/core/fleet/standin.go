@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -21,10 +22,15 @@ type whereabouts struct {
 	// onSite is set once the device has recognised its LAN as the site's, until it may have left.
 	onSite     bool
 	departures uint64
-	// computers counts the site's devices that are no phones, as of the roster counted.
-	computers uint32
-	counted   *roster.Roster
+	// siteAddress is the device's own, on the LAN where it last met its site's gateway or most of its computers.
+	siteAddress netip.Addr
+	// census is of the roster counted.
+	census  census
+	counted *roster.Roster
 }
+
+// A census counts a site's vouchers, and its other devices that are no phones.
+type census struct{ vouchers, computers uint32 }
 
 func (n *Node) noteTravel(around Surroundings) {
 	if around.Departures != n.departures || n.now-n.tickedAt > journey {
@@ -32,33 +38,39 @@ func (n *Node) noteTravel(around Surroundings) {
 	}
 }
 
-// recognisesSite reports whether a LAN has a gateway of this device's site, most of its computers, or more of them than a household.
-func (n *Node) recognisesSite(self *roster.Member, nearby []wire.Key) bool {
+// recognisesSite reports whether a LAN has a gateway of this device's site or most of its computers. Any number of
+// them can be at a course, so more than a household counts only where it met those before, or if the site has no gateway to go by.
+func (n *Node) recognisesSite(self *roster.Member, around Surroundings) bool {
 	gateway := func(key wire.Key) bool {
 		m, ok := n.view.Member(key)
 		return ok && m.Networks[0] == self.Networks[0] && (n.view.IsVoucher(key) || m.IsStandby())
 	}
-	together := 1 + n.atHome(self, nearby)
+	together := 1 + n.atHome(self, around.Nearby)
 	if together == 1 {
 		return false
 	}
-	return together > household || slices.ContainsFunc(nearby, gateway) || 2*together > n.computersOf(self.Networks[0])
+	if slices.ContainsFunc(around.Nearby, gateway) || 2*together > n.censusOf(self).computers {
+		n.siteAddress = around.Address
+		return true
+	}
+	familiar := around.Address.IsValid() && around.Address == n.siteAddress
+	return together > household && (familiar || n.censusOf(self).vouchers == 0)
 }
 
-// computersOf stops counting where a household can no longer be most of them.
-func (n *Node) computersOf(home string) uint32 {
-	if n.counted != n.view.Roster {
-		n.computers, n.counted = 0, n.view.Roster
+func (n *Node) censusOf(self *roster.Member) census {
+	if home := self.Networks[0]; n.counted != n.view.Roster {
+		n.census, n.counted = census{}, n.view.Roster
 		for m := range n.counted.Mentioning([]byte(home)) {
-			if m.Networks[0] == home && !m.Phone() && !n.view.IsVoucher(m.Key) {
-				n.computers++
-			}
-			if n.computers == 2*household {
-				break
+			switch {
+			case m.Networks[0] != home || m.Phone():
+			case n.view.IsVoucher(m.Key):
+				n.census.vouchers++
+			default:
+				n.census.computers++
 			}
 		}
 	}
-	return n.computers
+	return n.census
 }
 
 // leads reports whether this device is first on its site's LAN, which it shares with others of its network, and with no gateway.

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -110,4 +112,27 @@ func TestASiteThatWasDarkIsShownAtOnceAfterALongStop(t *testing.T) {
 	dark.off = false
 	w.run(time.Minute)
 	w.want(w.gateways[:3], dark, OK, "site-back site3")
+}
+
+func TestFiveComputersSpeakForTheirSiteOnlyWhereTheyMetItsGateway(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 7)
+	gateway, first := w.gateways[6], w.laptops[12]
+	var others []wire.Key
+	for i := range 10 {
+		name := fmt.Sprint("pc", i)
+		key := wire.KeyFromSeed(wire.Digest("test/1", name)).Public()
+		others = append(others, key)
+		w.apply(roster.Change{Add: []roster.Member{{Key: key, Tunnel: wire.TunnelKey(key), Name: name, Networks: []string{gateway.site}}}})
+	}
+	first.off, first.around.Nearby, first.around.Address = false, []wire.Key{gateway.key}, netip.MustParseAddr("192.168.1.20")
+	w.run(promise)
+	gateway.off, first.around.Sources, first.around.Nearby = true, w.hubs[:1], others[:household] // it does not survive a power cut
+	w.reboot(first, time.Second)
+	w.run(2 * promise)
+	w.want(w.gateways, gateway, Degraded)
+	first.around.Address = netip.MustParseAddr("192.168.1.117") // at a course
+	w.reboot(first, time.Second)
+	w.run(promise)
+	w.want(w.gateways, gateway, Dark, "site-dark site6")
 }

@@ -73,7 +73,7 @@ func (d *Daemon) watchFleet() {
 			peers, unheard := d.mesh.Peers(), d.mesh.Unheard()
 			f.mu.Lock()
 			f.around.Peers, f.around.Lost = peers, len(peers) == 0 || unheard > 0
-			f.around.Departures = d.mux.Departures()
+			f.around.Departures, f.around.Address = d.mux.Departures(), d.mux.LANAddress()
 			effects, again = f.node.Tick(d.cfg.Clock.Now().Boot, d.View(), f.around)
 			d.rememberSites()
 			f.mu.Unlock()

@@ -85,6 +85,14 @@ func (m *Mux) Departures() uint64 {
 	return 0
 }
 
+// LANAddress returns the machine's own address on its IPv4 way out, or zero.
+func (m *Mux) LANAddress() netip.Addr {
+	if n, ok := m.config.Network.(*system); ok {
+		return n.host.now().waysOut[0].source
+	}
+	return netip.Addr{}
+}
+
 func (w *hostWatch) now() *hostState { return w.state.Load() }
 
 func (w *hostWatch) start(listen netip.Addr, scanned func([]netip.Prefix)) {
