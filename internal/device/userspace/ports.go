@@ -6,8 +6,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"sync/atomic"
-	"time"
 
 	"qmesh/internal/device/userspace/proxy"
 )
@@ -27,10 +25,7 @@ func (s *Stack) OpenPorts() error {
 		}
 	}
 	for _, e := range s.cfg.Exposes {
-		_, err := s.serve(e.Proto, s.dialService(e),
-			func() (net.Listener, error) { return s.Listen(e.Port) },
-			func() (net.PacketConn, error) { return s.ListenUDP(e.Port) })
-		if err != nil {
+		if err := s.expose(e); err != nil {
 			return fmt.Errorf("expose %s/%d: %w", e.Proto, e.Port, err)
 		}
 	}
@@ -59,18 +54,14 @@ func (s *Stack) openLocal(option, value string, open func() (net.Addr, error)) e
 	})
 }
 
-func (s *Stack) dialService(e Expose) proxy.Dialer {
-	dial, served := proxy.Outside(e.Proto, e.Target), new(atomic.Pointer[time.Time])
-	if e.Proto == "tcp" {
-		s.served[e.Port] = served
+// expose accepts a TCP connection only once the service has, so that a dead service looks dead to the caller and to the journal of visits.
+func (s *Stack) expose(e Expose) error {
+	dial := proxy.Outside(e.Proto, e.Target)
+	if e.Proto == "udp" {
+		_, err := s.serve(e.Proto, dial, nil, func() (net.PacketConn, error) { return s.ListenUDP(e.Port) })
+		return err
 	}
-	return func(ctx context.Context) (net.Conn, error) {
-		c, err := dial(ctx)
-		if served.Store(nil); err == nil {
-			served.Store(new(time.Now()))
-		}
-		return c, err
-	}
+	return s.Offer(e.Port, proxy.Service(s.ctx, dial, s.cfg.Logger))
 }
 
 // serve returns the address that it listens on.
@@ -110,15 +101,4 @@ func warnIfPublic(option, address string) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("%s listens on %s: whoever can reach that address uses the mesh as this device", option, address)}
-}
-
-// Unserved reports whether a TCP port is exposed, and its service has not lately taken a connection.
-func (s *Stack) Unserved(port uint16) bool {
-	const lately = 5 * time.Second // as long as a trial may take
-	served := s.served[port]
-	if served == nil {
-		return false
-	}
-	last := served.Load()
-	return last == nil || time.Since(*last) >= lately
 }

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"qmesh/internal/base/side"
 	"qmesh/internal/base/wire"
@@ -44,15 +43,13 @@ type Stack struct {
 	cfg   Config
 	ctx   context.Context
 	relay proxy.Relay
-	// served holds, for each exposed TCP port, when its service took the last connection, or nil if it did not.
-	served map[uint16]*atomic.Pointer[time.Time]
 	// relayedEchoes counts those that wait for a machine in a subnet.
 	relayedEchoes atomic.Int32
 }
 
 // New returns a stack whose ports and relayed flows end with ctx.
 func New(ctx context.Context, cfg Config) *Stack {
-	s := &Stack{cfg: cfg, ctx: ctx, served: map[uint16]*atomic.Pointer[time.Time]{}}
+	s := &Stack{cfg: cfg, ctx: ctx}
 	s.Stack = usernet.New(usernet.Config{MTU: cfg.MTU, Self: cfg.Self, Relay: s.relayToSubnet, Echo: s.relayEcho})
 	return s
 }

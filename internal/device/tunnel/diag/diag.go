@@ -25,7 +25,6 @@ type (
 // Userspace is what a Prober needs of a *userspace.Stack.
 type Userspace interface {
 	DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error)
-	Unserved(port uint16) bool
 }
 
 // Config is what New needs.

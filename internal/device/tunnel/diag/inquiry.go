@@ -29,9 +29,6 @@ func (p *Prober) Inspect(f Flow) Finding {
 	if found.Refusal == policy.ErrNoRule && f.Proto == 0 {
 		found.Refusal = ""
 	}
-	if found.Userspace && f.Proto == policy.TCP && to == p.cfg.Self() {
-		found.Unserved = p.cfg.Userspace.Unserved(f.Port)
-	}
 	layout := p.cfg.Layout().Between(f.From, f.To)
 	for _, address := range []netip.Addr{from, to} {
 		carrier, carried := pass.Carrier(address)

@@ -2,6 +2,8 @@ package diag_test
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,15 +14,12 @@ import (
 	"qmesh/internal/device/userspace"
 )
 
-func TestAnInquiryLearnsThatAnExposedPortHasServedNobody(t *testing.T) {
+func TestAnExposedPortIsClosedWhileItsServiceIsDown(t *testing.T) {
 	w := NewWorld(t, "laptop", "archive")
-	laptop := w.Up("laptop")
+	laptop := w.UpUserspace("laptop", tunnel.Config{})
 	archive := w.UpUserspace("archive", tunnel.Config{Exposes: []userspace.Expose{{Proto: "tcp", Port: 80, Target: "127.0.0.1:1"}}})
-	for port, unserved := range map[uint16]bool{80: true, 81: false} {
-		flow := diag.Flow{From: laptop.Member.Addr.As4(), To: archive.Member.Addr.As4(), Proto: policy.TCP, Port: port}
-		if found, err := laptop.Prober().Inquire(t.Context(), archive.Member.Key, flow); err != nil || found.Unserved != unserved || !found.Userspace {
-			t.Errorf("port %d: %+v, %v", port, found, err)
-		}
+	if _, err := laptop.Dial(t.Context(), "tcp", archive.Member.Addr.String()+":80"); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("dialling it gave %v", err)
 	}
 }
 

@@ -34,7 +34,7 @@ type Finding struct {
 	// Suspected says what may be.
 	Suspected []string `cbor:"6,keyasint,omitempty"`
 	Userspace bool     `cbor:"5,keyasint,omitempty"`
-	// Unserved is true of an exposed port whose service has not lately taken a connection. The port itself accepts them all.
+	// Unserved is true of an exposed port whose service has not lately taken a connection. Only release 9ee9c0cb says so, since its port accepts them all.
 	Unserved bool `cbor:"7,keyasint,omitempty"`
 }
 

@@ -66,6 +66,27 @@ func (r *Relay) Carry(ctx context.Context, proto string, accept func() (net.Conn
 	}
 }
 
+// Service is Streams for a port that accepts each connection only if it can open the far side. It refuses more than a listener carries.
+func Service(ctx context.Context, dial Dialer, log *slog.Logger) func(accept func() (net.Conn, error)) {
+	var relay Relay
+	slots := make(chan struct{}, MaxConnections+2*spare)
+	return func(accept func() (net.Conn, error)) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
+			return
+		}
+		relay.Carry(ctx, "tcp", accept, func(ctx context.Context) (net.Conn, error) {
+			far, err := dial(ctx)
+			if err != nil {
+				log.Warn("cannot carry a connection", "error", err)
+			}
+			return far, err
+		})
+	}
+}
+
 // AcceptAll handles each connection to l, and closes it, until ctx ends and l is closed.
 func AcceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 	var running sync.WaitGroup

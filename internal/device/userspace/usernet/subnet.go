@@ -27,8 +27,7 @@ func (s *Stack) newSubnetLayer() *layer {
 	l := s.newLayer()
 	must(l.SetPromiscuousMode(nic, true))
 	must(l.SetSpoofing(nic, true))
-	dialling := &dials{byCaller: map[tcpip.Address]int{}}
-	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, leastBuffer, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r, dialling) }).HandlePacket)
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, l.forwardTCP(func(to netip.AddrPort, accept func() (net.Conn, error)) { s.cfg.Relay("tcp", to, accept) }))
 	opening := make(chan struct{}, maxOpening)
 	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
 		select {
@@ -53,8 +52,17 @@ func target(id stack.TransportEndpointID) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort)
 }
 
+// A carrier calls accept if it can carry a connection, and returns when that has ended.
+type carrier func(to netip.AddrPort, accept func() (net.Conn, error))
+
+// forwardTCP returns a handler for the segments that belong to no connection or listener.
+func (l *layer) forwardTCP(carry carrier) func(stack.TransportEndpointID, *stack.PacketBuffer) bool {
+	dialling := &dials{byCaller: map[tcpip.Address]int{}}
+	return tcp.NewForwarder(l.Stack, leastBuffer, maxOpening, func(r *tcp.ForwarderRequest) { l.relayTCP(r, dialling, carry) }).HandlePacket
+}
+
 // relayTCP completes the handshake only once the host has answered, so that a closed port looks closed.
-func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest, dialling *dials) {
+func (l *layer) relayTCP(r *tcp.ForwarderRequest, dialling *dials, carry carrier) {
 	dialled, ok := dialling.begin(r.ID().RemoteAddress)
 	if !ok {
 		r.Complete(false) // the SYN will come again
@@ -62,7 +70,7 @@ func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest, dialling *dials) {
 	}
 	defer dialled()
 	accepted := false
-	s.cfg.Relay("tcp", target(r.ID()), func() (net.Conn, error) {
+	carry(target(r.ID()), func() (net.Conn, error) {
 		var queue waiter.Queue
 		endpoint, err := r.CreateEndpoint(&queue)
 		if err != nil {

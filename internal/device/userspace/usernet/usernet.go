@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -57,6 +58,8 @@ type Stack struct {
 	outbox   outbox
 	repeater repeater
 	budgets  budgets
+	// offered holds a carrier for each port that was given to Offer.
+	offered sync.Map
 	// Read owns this.
 	reader reader
 
@@ -115,6 +118,19 @@ func (s *Stack) newLayer() *layer {
 	return l
 }
 
+func (s *Stack) newOwnLayer() *layer {
+	l := s.newLayer()
+	forward := l.forwardTCP(func(to netip.AddrPort, accept func() (net.Conn, error)) {
+		carry, _ := s.offered.Load(to.Port())
+		carry.(portCarrier)(accept)
+	})
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
+		_, offered := s.offered.Load(id.LocalPort)
+		return offered && forward(id, packet)
+	})
+	return l
+}
+
 // ready builds what is missing, and gives the stack its address once there is one.
 func (s *Stack) ready(subnets bool) (*built, error) {
 	if b := s.built.Load(); b != nil && b.self.IsValid() && (b.subnets != nil || !subnets) {
@@ -131,7 +147,7 @@ func (s *Stack) ready(subnets bool) (*built, error) {
 	if old := s.built.Load(); old != nil {
 		b = *old
 	} else {
-		b.own = s.newLayer()
+		b.own = s.newOwnLayer()
 	}
 	if self := s.cfg.Self(); self.IsValid() && !b.self.IsValid() {
 		b.self = self
@@ -176,6 +192,17 @@ func (s *Stack) Listen(port uint16) (net.Listener, error) {
 		return nil, err
 	}
 	return b.own.listenTCP(port)
+}
+
+type portCarrier = func(accept func() (net.Conn, error))
+
+// Offer is Config.Relay for one of this device's own TCP ports.
+func (s *Stack) Offer(port uint16, carry func(accept func() (net.Conn, error))) error {
+	if _, taken := s.offered.LoadOrStore(port, carry); taken {
+		return syscall.EADDRINUSE
+	}
+	_, err := s.ready(false)
+	return err
 }
 
 // ListenUDP opens a UDP port.
