@@ -10,7 +10,7 @@ a seal has no time, an order takes effect before any entry holds it, and neither
 | option | verdict |
 |---|---|
 | at the time that `log` prints, which is its last vote | a guess. A change can wait days for its seal |
-| put a time in the seal, or a voucher's notes in the export | the first needs a format. The sixth release refuses an export with a new field |
+| put a time in the seal, or a voucher's notes in the export | the first needs a format. The sixth release refuses an export with a new field, so the notes [later went into a lock](bugs/export-calls-a-removed-laptop-uncertain.md) |
 | between its first vote and the next proposal | provable, but every change would be uncertain for all the days that it waited for admins |
 | **between its last vote and the first proposal that names it as accepted, or the voucher's own note** | chosen |
 
@@ -68,7 +68,7 @@ So a voucher meets 5 s on a quiet host, the present is at its target, and a file
 | Judging, sorting and formatting in 16 shares | 0.6 to 0.16 s on the main thread for the present, and about 0.7 s for the past |
 | Writing two large arrays once before 32 threads fill them | 5 s of page faults in one run, and none in most |
 
-Every signature, parent and root is checked as before, and the roster that answers is still the one that the sealed header commits to. What the replay no longer notices is a quorum that sealed a roster with a key or a name that the rules refuse. `log verify` does.
+Every signature, parent and root is checked as before, and the roster that answers is still the one that the sealed header commits to. The replay does not notice a quorum that sealed a roster which the rules refuse, so for a file [the full audit now runs beside it](bugs/access-answers-from-a-history-that-breaks-the-rules.md).
 
 | not built | why |
 |---|---|

@@ -15,7 +15,7 @@ import (
 //
 //   - An entry took effect after the vote that made its quorum, if the voucher accepted it by itself and so saw the votes that were sealed.
 //     Otherwise those at hand may be a later quorum, from a site that was cut off, and it took effect after it was proposed.
-//   - It had taken effect when a later change was proposed that names it as accepted, and when the device noted that it accepted it.
+//   - It had taken effect when a later change was proposed that names it as accepted, and when the voucher noted that it accepted it, which it also signs in an export.
 //   - An order took effect after the signature that completed it or, if that is not at hand, after it was proposed.
 //
 //   - It had taken effect when the log accepted it. The voucher's own bar shows nothing, since the voucher may have been cut off.
@@ -46,7 +46,7 @@ func readDates(e Evidence) (*dates, error) {
 	if notes == nil {
 		notes = new(store.Memory)
 	}
-	if err := d.dateEntries(e.History.Entries, notes, momentOf(e.Now, never)); err != nil {
+	if err := d.dateEntries(e.History, notes, momentOf(e.Now, never)); err != nil {
 		return nil, err
 	}
 	if err := d.dateOrders(e.History, notes); err != nil {
@@ -91,7 +91,8 @@ func signing(e *chain.PastEntry) span {
 	return signed
 }
 
-func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now moment) error {
+func (d *dates) dateEntries(h *chain.History, notes store.Reader, now moment) error {
+	entries := h.Entries
 	signed := make([]span, len(entries))
 	// earliest holds the first time by which anybody says that an entry was accepted, believed or not.
 	earliest := make([]moment, len(entries))
@@ -111,6 +112,9 @@ func (d *dates) dateEntries(entries []chain.PastEntry, notes store.Reader, now m
 		}
 		notedAt[p] = momentOf(noted, never)
 		acceptedBy(p, notedAt[p])
+		if times := h.Accepted.Times; p < len(times) {
+			acceptedBy(p, momentOf(account.Instant(times[p]), never))
+		}
 		for i := range entries[p].Changes {
 			if c := &entries[p].Changes[i]; c.Base < uint64(p) {
 				acceptedBy(int(c.Base), momentOf(c.Proposed(), never))

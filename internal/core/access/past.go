@@ -107,8 +107,10 @@ func (s *sweep) addDoubts(a *Answer, e Evidence, last int) {
 	if disputed := lists.Filter(s.disputed, func(p int) bool { return s.first <= p && p <= last+1 }); len(disputed) > 0 {
 		a.doubt("clocks", "Clocks disagree about entry %s, so more is uncertain than need be.", lists.Few(lists.Map(disputed, func(p int) string { return fmt.Sprint(p) }), 5))
 	}
-	if e.Notes == nil {
-		a.doubt("no-notes", "A file dates changes only by the admins' clocks, and removals by when they were proposed. A voucher's own answer is closer.")
+	if voucher := e.History.Accepted.Device; e.Notes == nil && voucher != (wire.Key{}) {
+		a.doubt("no-notes", "A file dates a change between its proposal and the time at which %s, which wrote the file, says that it accepted it. A voucher's own answer is closer.", e.History.Ledger.Roster().Label(voucher))
+	} else if e.Notes == nil {
+		a.doubt("no-notes", "This file dates changes only by the admins' clocks, and removals by when they were proposed. A voucher's own answer is closer.")
 	}
 	switch suspendable := slices.ContainsFunc(a.Devices, func(d *Device) bool { return d.Suspendable }); {
 	case suspendable && e.Notes == nil:

@@ -255,3 +255,19 @@ func TestAWordThatComesWithTheOrderKeepsItsTime(t *testing.T) {
 		t.Errorf("it was cut off at %d, not %v", d.now, r.CutOff)
 	}
 }
+
+func TestAQuorumThatACheckpointPassedOverIsNotKnownToHaveDecided(t *testing.T) {
+	for _, jumps := range []bool{false, true} {
+		d := newDevice(t)
+		n := chaintest.Child(d.Head, d.Change(roster.Change{Suffix: "late.internal"}))
+		d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[2:]...)}})
+		news := chain.Bundle{Records: []chain.Record{d.Accept(n)}}
+		if d.Fill(200, 0); jumps {
+			news = d.Checkpoint()
+		}
+		d.take(news)
+		if skipped, err := Skipped(&d.disk, n.Hash); skipped != jumps || err != nil {
+			t.Errorf("with a checkpoint %t, skipped is %t: %v", jumps, skipped, err)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 const (
 	acceptedPrefix = "account/accepted/"
+	skippedPrefix  = "account/skipped/"
 	savedPrefix    = "account/saved/"
 )
 
@@ -55,6 +56,9 @@ func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.T
 		accepted[n.Hash] = true
 		notes.Put(acceptedKey(n.Header.Position), wire.Encode(acceptance{version, now.UnixMilli()}))
 	}
+	for _, n := range news.Skipped {
+		notes.Put(skippedPrefix+n.Hash.String(), wire.Encode(acceptance{version, now.UnixMilli()}))
+	}
 	for _, n := range slices.Concat(lists.Without(decidedBy(l, news), news.Saved), news.Saved, news.Accepted) {
 		thaw, first := len(n.Header.Convicts) > 0, !accepted[n.Hash]
 		if thaw { // a device that was out of touch while it was signed may have missed the quorums of what it carries
@@ -92,6 +96,12 @@ func isFresh(news chain.News, n *chain.Node) bool {
 func Accepted(disk store.Reader, position uint64) (time.Time, error) {
 	a, err := read[acceptance](disk, acceptedKey(position))
 	return Instant(a.Time), err
+}
+
+// Skipped reports whether a device accepted an entry on a checkpoint's word. It kept the quorum that it had seen, which may be a later one than was sealed.
+func Skipped(disk store.Reader, entry wire.Hash) (bool, error) {
+	a, err := read[acceptance](disk, skippedPrefix+entry.String())
+	return a.Version != 0, err
 }
 
 // Carried reports whether an accepted entry may only carry a change that an earlier quorum decided, and returns that one's votes if they are known.

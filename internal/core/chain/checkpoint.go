@@ -336,6 +336,7 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail) {
 		for _, held := range l.savedIn(trail) {
 			held.tallies = l.auditTallies(held)
 			l.archive(held, nil)
+			l.news.Skipped = append(l.news.Skipped, held)
 			next++
 		}
 		if s.HashesFrom == 0 {

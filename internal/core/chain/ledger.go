@@ -104,6 +104,8 @@ type News struct {
 	Saved, Accepted []*Node
 	// Jumped means that Accepted has a checkpoint in it, which skipped entries.
 	Jumped bool
+	// Skipped holds those of Accepted that were saved here, and whose seals the checkpoint passed over.
+	Skipped []*Node
 	// Kept counts what was taken and is not to be passed on, such as old entries.
 	Kept int
 	// Verified counts the entries whose votes were checked, apart from Bundle.Past.

@@ -21,6 +21,8 @@ type History struct {
 	Entries []PastEntry
 	// Mandates holds what each authority entry installed.
 	Mandates map[Ref]*Mandate
+	// Accepted is zero unless one of the head's vouchers has signed it.
+	Accepted Acceptances
 }
 
 // A PastEntry is an accepted entry, whose votes have been verified.
@@ -64,7 +66,14 @@ func openHistory(b Bundle, records []Record, scheme wire.Scheme) (*History, erro
 		if h.Ledger, err = Load(b, scheme); err == nil && h.Ledger.Head().Hash != b.Checkpoint.Head.Entry.Header.Hash() {
 			err = fmt.Errorf("%w: the history does not end with its sealed head", wire.ErrUnderSigned)
 		}
-		return cmp.Or(err, b.CheckIntact(scheme))
+		if err = cmp.Or(err, b.CheckIntact(scheme)); err != nil {
+			return err
+		}
+		a, err := b.acceptances(h.Ledger.Scope())
+		if h.Ledger.Roster().Authority().IsVoucher(a.Device) {
+			h.Accepted = a
+		}
+		return err
 	})
 	const share = 64
 	for start := 0; start < len(records); start += share {

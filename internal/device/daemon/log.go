@@ -128,6 +128,10 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 	if e.Accepted, err = account.Accepted(n.notes, h.Position); err != nil {
 		return e, err
 	}
+	skipped, err := account.Skipped(n.notes, e.Hash)
+	if err != nil {
+		return e, err
+	}
 	tallies := map[wire.Hash]chain.Tally{}
 	for _, t := range record.Tallies {
 		tallies[t.Change] = t
@@ -157,6 +161,9 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 			if h.Format < chain.ApprovalFormat && len(e.Approvers(c)) > judges.Authority.K {    // any admin votes unasked for what a quorum has
 				c.Carried, c.SavedBy = true, nil
 			}
+		}
+		if skipped && !deed.Change.OnlyRemoves() {
+			c.Carried, c.SavedBy, c.Approvals = true, nil, nil
 		}
 		readDecision := account.Decisions(n.notes)
 		for _, key := range deed.Change.Remove {

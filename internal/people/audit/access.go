@@ -2,6 +2,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period)
 	if e.Notes, err = Notes(ctx, d); err != nil {
 		return access.Answer{}, err
 	}
-	if e.History, err = open(b, func([]wire.Claim) bool { return true }); err != nil {
+	if e.History, err = open(b, trusting); err != nil {
 		return access.Answer{}, err
 	}
 	return access.During(e, q, p.From, p.Until)
@@ -104,33 +105,39 @@ func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period)
 
 // AccessByExport verifies an exported history, and answers by that. It must be of some log, unless that is zero.
 func AccessByExport(file []byte, log wire.Hash, q access.Question, p Period) (access.Answer, error) {
+	b, err := DecodeHistory(file)
+	if err != nil {
+		return access.Answer{}, err
+	}
+	b.Log = cmp.Or(log, b.Log)
+	// The answer's replay takes the rosters on trust, so the rules are checked beside it.
+	lawful := make(chan error, 1)
+	go func() {
+		_, err := chain.VerifyHistory(b, trusting, nil)
+		lawful <- err
+	}()
 	answer := func(scheme wire.Scheme, opened func()) (access.Answer, error) {
-		h, err := openHistory(file, log, scheme)
+		h, err := chain.OpenHistory(b, scheme)
 		if err != nil {
 			return access.Answer{}, err
 		}
 		opened()
 		return access.During(access.Evidence{History: h, Now: time.Now()}, q, p.From, p.Until)
 	}
-	// The replay takes one processor, so the others check the signatures meanwhile.
+	// Each replay takes one processor, so the others check the signatures meanwhile.
 	var later deferredChecks
 	a, err := answer(later.take, later.start)
 	if !later.passed() {
-		return answer(nil, func() {}) // which names what is wrong
+		a, err = answer(nil, func() {}) // which names what is wrong
 	}
-	return a, err
+	if err = cmp.Or(err, <-lawful); err != nil {
+		return access.Answer{}, err
+	}
+	return a, nil
 }
 
-func openHistory(data []byte, log wire.Hash, scheme wire.Scheme) (*chain.History, error) {
-	b, err := DecodeHistory(data)
-	if err != nil {
-		return nil, err
-	}
-	if log != (wire.Hash{}) {
-		b.Log = log
-	}
-	return chain.OpenHistory(b, scheme)
-}
+// trusting is the wire.Scheme for signatures that are checked elsewhere.
+func trusting([]wire.Claim) bool { return true }
 
 // AccessHeading says what an answer is about, and how many sources it has found.
 func AccessHeading(a access.Answer) string {

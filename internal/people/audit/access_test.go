@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +56,40 @@ func TestAPeriodThatEndsTheDayBeforeItBeginsIsRefused(t *testing.T) {
 	} {
 		if p, err := ParsePeriod(text, time.Now()); sound != (err == nil) {
 			t.Errorf("%s gives %v and %v", text, p, err)
+		}
+	}
+}
+
+func TestAnExportThatBreaksTheRulesGivesNoAnswer(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	n := chaintest.Child(org.Head, org.Remove("clinic-1-device-1"))
+	n.Header.Members, n.Roster = org.Head.Header.Members, org.Head.Roster // which keeps the device
+	n.Hash = n.Header.Hash()
+	org.Accept(n)
+	later := time.Now().Add(time.Hour)
+	if a, err := AccessByExport(org.History().Encode(), org.Scope.Log, access.Question{Target: "clinic-1-gateway"}, Period{later, later}); !errors.Is(err, chain.ErrInvalid) {
+		t.Errorf("it gives %d devices and %v", len(a.Devices), err)
+	}
+}
+
+func TestAnExportDatesItsLastEntryByItsVouchersWord(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	org.Append(org.Remove("clinic-1-device-1"))
+	accepted := time.Now().Add(-time.Hour)
+	at := Period{accepted.Add(time.Minute), accepted.Add(time.Minute)}
+	for signer, want := range map[string]access.Certainty{"clinic-1-gateway": access.IfCutOff, "clinic-1-device-2": access.Uncertain} {
+		b := org.History()
+		if err := b.AddAcceptances(org.Signer(signer), []int64{accepted.UnixMilli() - 1, accepted.UnixMilli()}); err != nil {
+			t.Fatal(err)
+		}
+		a, err := AccessByExport(b.Encode(), org.Scope.Log, access.Question{Target: "clinic-1-gateway"}, at)
+		if !slices.ContainsFunc(a.Devices, func(d *access.Device) bool { return d.Name == "clinic-1-device-1" && d.Access == want }) {
+			t.Errorf("by the word of %s it is not %s: %v", signer, want, err)
+		}
+		times := b.Locks[len(b.Locks)-1].Signers
+		times[len(times)-1]++
+		if _, err := AccessByExport(b.Encode(), org.Scope.Log, access.Question{Target: "clinic-1-gateway"}, at); !errors.Is(err, wire.ErrForged) {
+			t.Errorf("an altered time gives %v", err)
 		}
 	}
 }
