@@ -26,7 +26,7 @@ phone-17,gateway,clinic,José Núñez
 tablet-4,gateway,clinic,José Núñez
 phone-18,gateway,clinic,Joan Baker
 phone-90,gateway,annex,Jonas Berg
-phone-91,gateway,annex,Jonas Berg
+phone-91,gateway,annex,Jonas Bérg (30077)
 `))
 	desk.Write("xdg-open", "#!/bin/sh\necho \"$1\" >/run/nurse/opened\n")
 	desk.Shell(`mount -t tmpfs -o mode=755 none /var/lib; mkdir -p /var/lib/qmesh /run/bin /run/nurse; mount --bind state /var/lib/qmesh
@@ -51,6 +51,10 @@ phone-91,gateway,annex,Jonas Berg
 	tab.Type("Name", "jonas berg")
 	tab.Click("Find")
 	tab.See("phone-90", "phone-91")
+	tab.Type("Name", "30077")
+	tab.Click("Find")
+	tab.Miss("phone-90")
+	tab.See("phone-91")
 	rig.ReportOnPage(tab, "jose nunez", "phone-17", "left on the bus")
 	netnstest.Eventually(t, "the report", func() error {
 		if out := m.Gateway.Qmesh("pending"); !strings.Contains(out, "front-desk asks for the removal of phone-17") || !strings.Contains(out, "left on the bus") {
@@ -96,8 +100,11 @@ phone-91,gateway,annex,Jonas Berg
 	tab.Shoot("staff-done")
 	rig.PasteOnPage(tab, "see you at ten")
 	tab.Miss("the site has confirmed")
-	rig.PasteOnPage(tab, first) // which holds too few signatures by itself
+	rig.PasteOnPage(tab, first[:len(first)-20]+"\n"+strings.Replace(first, "qmesh-", "qmesh–", 1)) // which holds too few signatures by itself
 	tab.See("Done", "has cut off phone-17", "the site has confirmed")
+	tab.Type("Name", "phone-17")
+	tab.Click("Find")
+	tab.See("already removed")
 	desk.Run(asNurse(menu + " --no-browser --idle 10ms")...) // which ends by itself
 
 	desk.Daemon.Stop(os.Interrupt)

@@ -31,6 +31,7 @@ func TestTokens(t *testing.T) {
 		"double spaced":       head + "\r\n\r\n" + tail,
 		"wrapped at hyphen":   "qmesh-\n> " + one[6:],
 		"quoted-printable":    one[:9] + "=\r\n" + head[9:] + "=\r\n" + tail + "=20\r\n",
+		"a dash in its name":  strings.Replace(one, "-", "–", 1),
 		"smart dashes":        strings.ReplaceAll(one, "--", "—"),
 		"unbreakable hyphens": strings.ReplaceAll(one, "-", "\u2011"),
 		"escaped markdown":    strings.ReplaceAll(one, "_", `\_`),
@@ -85,4 +86,18 @@ func FuzzPaste(f *testing.F) {
 		}
 		PrivateKey(text)
 	})
+}
+
+func TestAMistypedLineGivesWayOnlyToItsCorrection(t *testing.T) {
+	line := func(device, admin string) string {
+		return wire.Token("qmesh-order4", []wire.Hash{wire.Digest("test/1", device), wire.Digest("test/1", device+admin), wire.Digest("test/2", device+admin)})
+	}
+	right := line("phone", "ann")
+	slip := right[:60] + right[61:]
+	if got := Orders(slip + "\nSorry, I meant\n" + right); !slices.Equal(got, []string{right}) {
+		t.Errorf("with its correction: %q", got)
+	}
+	if got := Orders(slip + "\n" + line("phone", "bob") + "\n" + line("laptop", "ann")); len(got) != 3 {
+		t.Errorf("with other lines: %q", got)
+	}
 }

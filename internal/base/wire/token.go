@@ -48,10 +48,19 @@ func parseToken(prefix, text string, v any) error {
 	if !ok {
 		return fmt.Errorf("%w: want a line that starts with %q, not %.24q", ErrMalformed, prefix+":", text)
 	}
+	data, intact := TokenData(body)
+	if !intact {
+		return fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", ErrTruncated, prefix)
+	}
+	return decode(data, v)
+}
+
+// TokenData returns what follows a token's colon, if its checksum is right.
+func TokenData(body string) (_ []byte, intact bool) {
 	data, err := base64.RawURLEncoding.DecodeString(body)
 	n := len(data) - crc32.Size
 	if err != nil || n < 0 || binary.BigEndian.Uint32(data[n:]) != crc32.ChecksumIEEE(data[:n]) {
-		return fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", ErrTruncated, prefix)
+		return nil, false
 	}
-	return decode(data[:n], v)
+	return data[:n], true
 }

@@ -34,7 +34,7 @@ func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
 func ParseRuleWith(r *roster.Roster, text string, times TimeReader) (roster.Rule, error) {
 	words := ruleWords(text)
 	if len(words) < 4 || words[1] != "->" {
-		return roster.Rule{}, fmt.Errorf("cannot read rule %.80q: write it like %q", text, RuleExample)
+		return roster.Rule{}, SyntaxError{fmt.Errorf("cannot read rule %.80q: write it like %q", text, RuleExample)}
 	}
 	rule, errFrom := parseSelector(r, words[0])
 	to, errTo := parseSelector(r, words[2])
@@ -45,10 +45,18 @@ func ParseRuleWith(r *roster.Roster, text string, times TimeReader) (roster.Rule
 	}
 	rule.To, rule.Proto, rule.Ports, rule.Starts, rule.Ends = to.From, proto, ports, starts, ends
 	if err := cmp.Or(errFrom, errTo, errService, errTimes, rule.Check()); err != nil {
-		return roster.Rule{}, fmt.Errorf("rule %.80q: %w", text, err)
+		if err = fmt.Errorf("rule %.80q: %w", text, err); errors.Is(err, roster.ErrNotMember) {
+			return roster.Rule{}, err
+		}
+		return roster.Rule{}, SyntaxError{err}
 	}
 	return rule, nil
 }
+
+// A SyntaxError says that a rule has to be written otherwise.
+type SyntaxError struct{ error }
+
+func (e SyntaxError) Unwrap() error { return e.error }
 
 // arrows holds the arrow, and what a word processor makes of it.
 var arrows = strings.NewReplacer("->", " -> ", "\u2013>", " -> ", "\u2014>", " -> ", "\u2192", " -> ")
@@ -203,6 +211,15 @@ func FormatRule(r *roster.Roster, rule roster.Rule) string {
 	}
 	times := formatTime("from", rule.Starts) + formatTime("until", rule.Ends)
 	return formatSelector(r, rule) + " -> " + formatSelector(r, roster.Rule{From: rule.To}) + " " + service + times
+}
+
+// FormatLogged is FormatRule for a rule in the history. It leaves a pattern as it stands, since the networks that match
+// it have changed since. Show the rule's Among with it.
+func FormatLogged(r *roster.Roster, rule roster.Rule) string {
+	if rule.Pattern != "" {
+		rule.Among, _ = r.Matching(rule.Pattern) // so that none is left out
+	}
+	return FormatRule(r, rule)
 }
 
 func protoName(proto uint8) string {

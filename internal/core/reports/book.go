@@ -189,6 +189,16 @@ func (b *Book) Waiting() (open []Report) {
 	return open
 }
 
+// Granted returns the reports that a removal has closed.
+func (b *Book) Granted() (claims []Claim) {
+	for _, e := range b.closed {
+		if e.Dismissal == nil && b.facts.Barred(e.Report.Claim.Device) {
+			claims = append(claims, e.Report.Claim)
+		}
+	}
+	return claims
+}
+
 // Holds reports whether a report has reached this device, open or not.
 func (b *Book) Holds(id wire.Hash) bool { return b.byID[id] != nil }
 
@@ -225,16 +235,16 @@ func (b *Book) Spared(admin wire.Key) (devices []wire.Key) {
 // sight, so it stands for no later one, unless that only repeats it at once.
 func (b *Book) File(self wire.Signer, c Claim) (Report, error) { return b.FileIf(self, c, nil) }
 
-// FileIf is File, but admit may refuse a new report, given the ids of this device's that are open.
-func (b *Book) FileIf(self wire.Signer, c Claim, admit func(open []wire.Hash) error) (Report, error) {
-	var open []wire.Hash
+// FileIf is File, but admit may refuse a new report, given this device's that are open.
+func (b *Book) FileIf(self wire.Signer, c Claim, admit func(open []Claim) error) (Report, error) {
+	var open []Claim
 	alike := 0
 	for _, e := range b.open {
 		held := e.Report.Claim
 		if held.Reporter != self.Public() {
 			continue
 		}
-		if open = append(open, held.ID()); held.Device != c.Device {
+		if open = append(open, held); held.Device != c.Device {
 			continue
 		}
 		if since := c.Time - held.Time; held.Reason == c.Reason && 0 <= since && since < sameReport.Milliseconds() {

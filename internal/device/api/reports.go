@@ -17,6 +17,8 @@ type Incidents interface {
 	Report(ctx context.Context, q ReportQuery) (Report, error)
 	// Reports lists the open reports, oldest first.
 	Reports(ctx context.Context) ([]Report, error)
+	// Granted lists the latest reports that were closed by the removal that they asked for.
+	Granted(ctx context.Context) ([]Report, error)
 	// Dismiss closes a report everywhere.
 	Dismiss(ctx context.Context, d reports.Dismissal) error
 	// Spared returns the members on which an admin has dismissed a report.
@@ -53,6 +55,7 @@ func incidentHandlers(s Service) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"report":   answer(s.Report),
 		"reports":  ask(s.Reports),
+		"granted":  ask(s.Granted),
 		"confirm":  answer(s.Confirm),
 		"spared":   answer(s.Spared),
 		"evidence": answer(s.Evidence),
@@ -74,6 +77,11 @@ func (c *Client) Report(ctx context.Context, q ReportQuery) (Report, error) {
 // Reports implements Service.
 func (c *Client) Reports(ctx context.Context) ([]Report, error) {
 	return call[[]Report](ctx, c, "reports", struct{}{})
+}
+
+// Granted implements Service.
+func (c *Client) Granted(ctx context.Context) ([]Report, error) {
+	return call[[]Report](ctx, c, "granted", struct{}{})
 }
 
 // Dismiss implements Service.

@@ -81,6 +81,9 @@ type Reportable struct {
 	Site  string   `json:"site"`
 	// Named means that the ordinary user's text is its name, or its owner's.
 	Named bool `json:"named"`
+	// Reported means that a report on it waits for the admins.
+	Reported bool `json:"reported"`
+	Removed  bool `json:"removed"`
 }
 
 // Orders says where the removals in a text stand on one device.

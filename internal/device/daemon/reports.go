@@ -75,18 +75,19 @@ func (d *Daemon) personsDevices(text string) []*roster.Member {
 
 // Report implements api.Service.
 func (d *Daemon) Report(ctx context.Context, q api.ReportQuery) (api.Report, error) {
-	return d.reportIf(ctx, q, nil)
+	return d.reportIf(ctx, q, func(wire.Key, []reports.Claim) error { return nil })
 }
 
 // reportIf is Report with reports.Book.FileIf.
-func (d *Daemon) reportIf(ctx context.Context, q api.ReportQuery, admit func(open []wire.Hash) error) (api.Report, error) {
+func (d *Daemon) reportIf(ctx context.Context, q api.ReportQuery, admit func(device wire.Key, open []reports.Claim) error) (api.Report, error) {
 	m, err := d.reportable(q.Device)
 	if err != nil {
 		return api.Report{}, err
 	}
 	var filed reports.Report
 	err = d.withReports(ctx, func(b *reports.Book, now clock.Time) (err error) {
-		filed, err = b.FileIf(d.id.Key(), reports.Claim{Device: m.Key, Reason: strings.Join(strings.Fields(q.Reason), " "), Time: now.Wall.UnixMilli()}, admit)
+		claim := reports.Claim{Device: m.Key, Reason: strings.Join(strings.Fields(q.Reason), " "), Time: now.Wall.UnixMilli()}
+		filed, err = b.FileIf(d.id.Key(), claim, func(open []reports.Claim) error { return admit(m.Key, open) })
 		return err
 	})
 	return describeReport(d.View().Roster, filed.Claim), err
@@ -120,6 +121,17 @@ func (d *Daemon) Reports(context.Context) ([]api.Report, error) {
 			open = append(open, describeReport(r.Ledger().Roster(), report.Claim))
 		}
 		return open, nil
+	})
+}
+
+// Granted implements api.Service.
+func (d *Daemon) Granted(context.Context) ([]api.Report, error) {
+	return ask(d, func(r *replica.Replica, now clock.Time) (granted []api.Report, err error) {
+		err = r.Reports(now, func(b *reports.Book) error {
+			granted = lists.Map(b.Granted(), func(c reports.Claim) api.Report { return describeReport(r.Ledger().Roster(), c) })
+			return nil
+		})
+		return granted, err
 	})
 }
 

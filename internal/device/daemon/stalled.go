@@ -166,7 +166,7 @@ func (d *Daemon) reportStall(w stall, behind []stall) error {
 			room = reports.Quota
 		}
 		claim := reports.Claim{Device: w.Device, Reason: w.words(d.ownerOf(w.Device), following), Time: now.Wall.UnixMilli()}
-		_, err := b.FileIf(d.id.Key(), claim, func(open []wire.Hash) error {
+		_, err := b.FileIf(d.id.Key(), claim, func(open []reports.Claim) error {
 			if len(open) >= room {
 				return errTakesItsTurn
 			}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/reports"
@@ -27,7 +28,7 @@ const (
 	userEvery = 2 * time.Second
 )
 
-// Of a device's open reports, one ordinary user may file so many, and none the last, which is left to the daemon's owner.
+// Of a device's open reports, one ordinary user may file them on so many devices, and none the last, which is left to the daemon's owner.
 const userReports = 3
 
 // A reception serves the other users of this machine.
@@ -74,16 +75,20 @@ func (r *reception) file(ctx context.Context, q api.ReportQuery) (api.Report, er
 	r.filing.Lock()
 	defer r.filing.Unlock()
 	user, admitted := api.Caller(ctx), map[wire.Hash]api.User(nil)
-	report, err := r.daemon.reportIf(ctx, q, func(open []wire.Hash) error {
-		known, own := map[wire.Hash]api.User{}, 0
-		for _, id := range open {
-			if filer, ok := r.filers[id]; ok {
-				if known[id] = filer; filer == user {
-					own++
+	report, err := r.daemon.reportIf(ctx, q, func(device wire.Key, open []reports.Claim) error {
+		known, own := map[wire.Hash]api.User{}, []wire.Key(nil)
+		for _, c := range open {
+			if filer, ok := r.filers[c.ID()]; ok {
+				if known[c.ID()] = filer; filer == user {
+					own = append(own, c.Device)
 				}
 			}
 		}
-		if own >= userReports || len(open) >= reports.Quota-1 {
+		used := len(own)
+		if !slices.Contains(own, device) { // saying a thing twice must not keep a user from reporting another theft
+			used = len(lists.Set(own))
+		}
+		if used >= userReports || len(open) >= reports.Quota-1 {
 			return fmt.Errorf("%w: %d reports from this computer wait for the admins, so nothing was sent; use %s or another computer, or phone an admin", reports.ErrQuota, len(open), api.Elevation)
 		}
 		admitted = known
@@ -122,7 +127,7 @@ func (r *reception) suggest(text string) string {
 	return self.Networks[0] + " has " + strings.Join(names, ", ")
 }
 
-func (r *reception) Reportable(_ context.Context, text string) (found []api.Reportable, _ error) {
+func (r *reception) Reportable(ctx context.Context, text string) (found []api.Reportable, _ error) {
 	v := r.daemon.View()
 	self, admitted := v.Member(v.Self)
 	switch {
@@ -133,13 +138,21 @@ func (r *reception) Reportable(_ context.Context, text string) (found []api.Repo
 	case !r.searches.Allow():
 		return nil, errCrowded
 	}
-	named := lists.Set(lists.Map(r.daemon.meantBy(text), func(m *roster.Member) wire.Key { return m.Key }))
+	open, err := r.daemon.Reports(ctx)
+	reported := lists.Set(lists.Map(open, func(r api.Report) wire.Key { return r.Key }))
+	meant, person := lists.Set(lists.Map(r.daemon.meantBy(text), func(m *roster.Member) wire.Key { return m.Key })), spelling.Fold(text)
 	for m := range v.Roster.Scan() {
-		if shown := named[m.Key] || m.Networks[0] == self.Networks[0]; shown && !v.IsBarred(m.Key) {
-			found = append(found, api.Reportable{Name: m.Name, Key: m.Key, Owner: m.Owner, Site: m.Networks[0], Named: named[m.Key]})
+		named := meant[m.Key] || m.Owner != "" && spelling.Names(person, m.Owner) && !v.Roster.IsGateway(m)
+		if named || m.Networks[0] == self.Networks[0] {
+			found = append(found, api.Reportable{
+				Name: m.Name, Key: m.Key, Owner: m.Owner, Site: m.Networks[0], Named: named, Reported: reported[m.Key], Removed: v.IsBarred(m.Key),
+			})
 		}
 	}
-	return found, nil
+	if gone := policy.Candidates(v.Roster, text); len(gone) > 0 && !v.Roster.Has(gone[0].Key) {
+		found = append(found, api.Reportable{Name: gone[0].Name, Key: gone[0].Key, Named: true, Removed: true})
+	}
+	return found, err
 }
 
 // Connection reads only the view and the list of links, so it needs no limit.

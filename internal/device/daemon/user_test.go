@@ -51,3 +51,20 @@ func TestAnOrdinaryUsersTextIsCountedWithTheSignaturesThatWait(t *testing.T) {
 		t.Error("it read the ledger before it had fetched what waits")
 	}
 }
+
+func TestARepeatedReportLeavesRoomForOtherThefts(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	users := reception{daemon: m.up("clinic-1-device-1").Daemon, limiter: userLimiter(), searches: userLimiter()}
+	for i, n := range []int{1, 1, 2, 3} {
+		_, err := users.Report(api.WithCaller(t.Context(), 1001), api.ReportQuery{Device: fmt.Sprint("clinic-2-device-", n), Reason: fmt.Sprint("number ", i)})
+		m.must(err)
+	}
+	found, err := users.Reportable(t.Context(), "clinic-2-device-1")
+	m.must(err)
+	for _, d := range found {
+		if d.Reported != d.Named {
+			t.Errorf("the search gave %+v", d)
+		}
+	}
+}

@@ -67,9 +67,7 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			if err := s.confirmRemoved(ctx, done); err != nil {
 				return err
 			}
-			c := roster.Change{Remove: keys}
-			s.printf("%s", signer.ID(&c).Short())
-			s.track(outcome.Subject{ID: signer.ID(&c), Change: c, From: s.began + 1})
+			s.trackRemoved(keys)
 			return nil
 		}
 		err = s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
@@ -125,6 +123,13 @@ func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
 		}
 	}
 	return s.publish(ctx, item)
+}
+
+// trackRemoved stands in for the signing of a removal that the log holds already.
+func (s *sitting) trackRemoved(keys []wire.Key) {
+	c := roster.Change{Remove: keys}
+	s.printf("%s", signer.ID(&c).Short())
+	s.track(outcome.Subject{ID: signer.ID(&c), Change: c, From: s.began + 1})
 }
 
 // skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.

@@ -21,6 +21,11 @@ func findReports(ctx context.Context, svc api.Service, ids []string) (named []ap
 		return nil, nil, nil
 	}
 	open, err := openReports(ctx, svc)
+	named, others = namedAmong(open, ids)
+	return named, others, err
+}
+
+func namedAmong(open []api.Report, ids []string) (named []api.Report, others []string) {
 	for _, id := range ids {
 		i := slices.IndexFunc(open, func(r api.Report) bool { return len(id) >= minID && startsID(id, r.Hash) })
 		if i < 0 {
@@ -29,7 +34,7 @@ func findReports(ctx context.Context, svc api.Service, ids []string) (named []ap
 			named = append(named, open[i])
 		}
 	}
-	return named, others, err
+	return named, others
 }
 
 // dismiss closes reports as false alarms.
@@ -55,8 +60,17 @@ func (s *sitting) dismiss(ctx context.Context, open []api.Report) error {
 // "approve --all" covers no report, since no admin has vouched for one.
 func (s *sitting) approveReports(ctx context.Context, ids []string) (others []string, err error) {
 	named, others, err := findReports(ctx, s.svc, ids)
+	if len(others) > 0 {
+		granted, _ := s.svc.Granted(ctx) // release 9ee9c0cb lacks this, and the ids are then reported as unknown
+		granted, others = namedAmong(granted, others)
+		named = append(named, granted...)
+	}
 	for _, r := range named {
 		c := roster.Change{Remove: []wire.Key{r.Key}}
+		if left, _ := s.skipRemoved(nil, c.Remove); left == nil {
+			s.trackRemoved(c.Remove)
+			continue
+		}
 		if s.ledger.Roster().Format() >= 2 {
 			c.Reason = r.Grounds()
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -174,7 +175,7 @@ func addRules(r *roster.Roster, network roster.Network, texts []string) ([]roste
 	list.Rules = slices.Clone(network.Rules)
 	for _, text := range texts {
 		if err := list.Add(text, times); err != nil {
-			return nil, withNext(err, "see 'qmesh rules --help'")
+			return nil, withNext(misspelt(err), "see 'qmesh rules --help'")
 		}
 	}
 	added := list.Rules[len(network.Rules):]
@@ -182,6 +183,14 @@ func addRules(r *roster.Roster, network roster.Network, texts []string) ([]roste
 		return slices.ContainsFunc(added, func(wider roster.Rule) bool { return standsFor(wider, rule) })
 	}
 	return append(slices.DeleteFunc(slices.Clone(network.Rules), outgrown), added...), nil
+}
+
+// misspelt makes a rule on the command line that cannot be read a mistake in the arguments.
+func misspelt(err error) error {
+	if errors.As(err, new(policy.SyntaxError)) {
+		return usageError{err}
+	}
+	return err
 }
 
 // standsFor reports whether a typed rule is another, or is that one with a pattern that matches more networks by now.

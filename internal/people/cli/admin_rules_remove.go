@@ -73,7 +73,7 @@ func (w withdrawal) checkHeld(names []string, text string) (unread error) {
 			return nil
 		}
 	}
-	return withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), unread), "see 'qmesh rules show'")
+	return withNext(misspelt(errors.Join(fmt.Errorf("the network has no rule %.80q", text), unread)), "see 'qmesh rules show'")
 }
 
 func (w withdrawal) edit(name string) (none roster.NetworkEdit, _ error) {

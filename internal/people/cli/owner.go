@@ -9,17 +9,17 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/people/search"
 )
 
 const ownerHelp = "the `PERSON` who has them: a name, address or staff number"
 
 // tidyOwner returns an owner as the log keeps it, without the differences that nobody can see. "None" is nobody.
 func tidyOwner(typed string) string {
-	if owner := search.Tidy(typed); !strings.EqualFold(owner, "none") {
+	if owner := spelling.Tidy(typed); !strings.EqualFold(owner, "none") {
 		return owner
 	}
 	return ""

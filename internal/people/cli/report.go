@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
-	"qmesh/internal/people/search"
 )
 
 func (a *app) reportCommand() *cobra.Command {
@@ -29,7 +29,7 @@ of a person who has just one.`, reports.Quota),
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDeviceOrAsUser(func(ctx context.Context, svc api.Service, args []string) error {
-			r, err := svc.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
+			r, err := svc.Report(ctx, api.ReportQuery{Device: spelling.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err
 			}
@@ -39,7 +39,7 @@ of a person who has just one.`, reports.Quota),
 			}
 			return a.showFiled(ctx, svc, api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
 		}, func(ctx context.Context, r api.Reception, args []string) error {
-			filed, err := r.Report(ctx, api.ReportQuery{Device: search.Tidy(args[0]), Reason: reason})
+			filed, err := r.Report(ctx, api.ReportQuery{Device: spelling.Tidy(args[0]), Reason: reason})
 			if err != nil {
 				return err
 			}

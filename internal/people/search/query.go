@@ -3,12 +3,9 @@ package search
 import (
 	"regexp"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/spelling"
 )
 
 // maxTerms bounds the work of one search. Later words are ignored.
@@ -37,7 +34,7 @@ func (c catalogue) parse(query string) (terms []term) {
 	var typed []term
 	for _, m := range termPattern.FindAllStringSubmatch(query, -1) {
 		t := term{kind: kind(strings.Replace(strings.ToLower(m[1]), "site", string(network), 1)), text: m[2] + m[3], quoted: m[2] != ""}
-		if Fold(t.text) != "" && len(typed) < maxTerms {
+		if spelling.Fold(t.text) != "" && len(typed) < maxTerms {
 			typed = append(typed, t)
 		}
 	}
@@ -69,38 +66,10 @@ func firstName(terms []term, names map[string]bool, joints []string) (name strin
 	}
 	for used = len(texts); used > 1; used-- {
 		for _, joint := range joints {
-			if name = strings.Join(texts[:used], joint); names[Fold(name)] {
+			if name = strings.Join(texts[:used], joint); names[spelling.Fold(name)] {
 				return name, used
 			}
 		}
 	}
 	return texts[0], 1
-}
-
-// Tidy returns a name without the differences that nobody can see.
-func Tidy(text string) string {
-	visible := strings.Map(func(r rune) rune {
-		switch {
-		case r == '’':
-			return '\''
-		case unicode.Is(unicode.Cf, r):
-			return -1
-		}
-		return r
-	}, text)
-	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
-}
-
-// These letters have no plain form in Unicode, and people without the key for one type these.
-var typedAs = strings.NewReplacer("ø", "o", "đ", "d", "ð", "d", "ł", "l", "ı", "i", "æ", "ae", "œ", "oe", "‘", "'", "ʼ", "'")
-
-// Fold drops case and accents too. Other marks stay, since they are the vowels of some scripts.
-func Fold(text string) string {
-	bare := strings.Map(func(r rune) rune {
-		if r >= '\u0300' && r <= '\u036f' {
-			return -1
-		}
-		return r
-	}, norm.NFKD.String(cases.Fold().String(Tidy(text))))
-	return typedAs.Replace(bare)
 }

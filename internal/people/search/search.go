@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
 )
 
@@ -41,7 +42,7 @@ func Select(devices []Device, labels Labels) []int {
 // that whole words of an owner. The closest matches come first, and the rest keep their order.
 func Find(devices []Device, query string) []int {
 	c := index(devices)
-	found, whole := c.find(c.parse(query), words), Fold(query)
+	found, whole := c.find(c.parse(query), words), spelling.Fold(query)
 	theirs := lists.Filter(found, func(i int) bool { return whole != "" && c.owners[i] == whole })
 	return append(theirs, lists.Without(found, theirs)...)
 }
@@ -64,7 +65,7 @@ type catalogue struct {
 }
 
 func index(devices []Device) catalogue {
-	return catalogue{devices, lists.Map(devices, func(d Device) string { return Fold(d.Owner) })}
+	return catalogue{devices, lists.Map(devices, func(d Device) string { return spelling.Fold(d.Owner) })}
 }
 
 // find takes no match for a term with a kind that is looser than loosest.
@@ -93,7 +94,7 @@ func (c catalogue) find(terms []term, loosest closeness) (found []int) {
 
 // match says how well each device matches a term. It takes a word for a key only if that is as long as the part of a key that pages show.
 func (c catalogue) match(t term) []closeness {
-	text, typed := Fold(t.text), Tidy(t.text)
+	text, typed := spelling.Fold(t.text), spelling.Tidy(t.text)
 	mayBeKey := t.kind == "" && len(text) >= len(wire.Key{}.Short())
 	matches := make([]closeness, len(c.devices))
 	for i, d := range c.devices {

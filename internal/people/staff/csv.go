@@ -12,8 +12,8 @@ import (
 	"unicode/utf8"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/people/search"
 	"qmesh/internal/people/sheet"
 )
 
@@ -167,7 +167,7 @@ func (a *Account) fill(c column, cell string) (mark, error) {
 		return 0, errors.New(`is not UTF-8; in a spreadsheet, save as "CSV UTF-8"`)
 	case text == "":
 	case c == ownerColumn:
-		a.Names = append(a.Names, search.Tidy(cell))
+		a.Names = append(a.Names, spelling.Tidy(cell))
 	case c == idColumn:
 		a.ID = strings.Trim(text, "{}")
 	default:

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/text/cases"
 
-	"qmesh/internal/people/search"
+	"qmesh/internal/base/spelling"
 )
 
 // MaxAccounts bounds one list.
@@ -90,7 +90,7 @@ func nameKey(name string) string {
 	if !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' }) { // which is ten times as quick
 		return strings.ToLower(name)
 	}
-	return search.Tidy(cases.Fold().String(search.Tidy(name)))
+	return spelling.Tidy(cases.Fold().String(spelling.Tidy(name)))
 }
 
 // outlines returns what is left of a name after the things that exports do to one: losing
@@ -98,7 +98,7 @@ func nameKey(name string) string {
 func outlines(name string) (forms []string) {
 	name, _, _ = strings.Cut(name[strings.LastIndex(name, `\`)+1:], "@")
 	ascii := strings.Map(func(r rune) rune { return min(r, unicode.MaxASCII) }, name)
-	for _, form := range []string{search.Fold(name), ascii} {
+	for _, form := range []string{spelling.Fold(name), ascii} {
 		words := strings.FieldsFunc(form, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 		if form = strings.TrimLeft(strings.Join(words, ""), "0"); form != "" {
 			forms = append(forms, form)

@@ -13,9 +13,12 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"sync"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/paste"
+	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/console"
@@ -33,7 +36,7 @@ const (
 
 // Handler serves the page and its data. The token must be too long to guess. Used is called at each request that has it.
 func Handler(r api.Reception, token string, used func()) http.Handler {
-	p, data := page{r}, http.NewServeMux()
+	p, data := page{r, new(lastWord)}, http.NewServeMux()
 	data.Handle("POST /data/connection", answer(p.connection))
 	data.Handle("POST /data/find", answer(p.find))
 	data.Handle("POST /data/report", answer(p.report))
@@ -80,7 +83,32 @@ func plainly(err error) string {
 	return err.Error()
 }
 
-type page struct{ reception api.Reception }
+type page struct {
+	reception api.Reception
+	elsewhere *lastWord
+}
+
+// believeFor is for how long another site's answer, or its silence, stands before the page asks again.
+const believeFor = 4 * time.Second
+
+// lastWord is whether another site answered when it was last asked. A daemon's links outlive its uplink by half a minute.
+type lastWord struct {
+	mu       sync.Mutex
+	at       time.Time
+	answered bool
+}
+
+func (w *lastWord) get(ctx context.Context, c api.Confirmer) (answered bool, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.at) >= believeFor {
+		if w.answered, err = c.Confirm(ctx, api.News{At: api.Elsewhere}); err != nil {
+			return false, err
+		}
+		w.at = time.Now()
+	}
+	return w.answered, nil
+}
 
 // A verdict is one answer to the reader.
 type verdict struct {
@@ -123,6 +151,11 @@ func (p page) connection(ctx context.Context, _ struct{}) (connectionState, erro
 		s.verdict = say("warn", "Connected to this site only", "The site's internet seems to be down. Computers here still reach each other, but a report waits until it is back.")
 	default:
 		s.verdict = say("good", "Connected", "This computer is in touch with the other sites.")
+		answered, err := p.elsewhere.get(ctx, p.reception)
+		if !answered {
+			s.verdict = say("warn", "No answer from the other sites", "The site's internet, or this computer's cable or Wi-Fi, may be down. A report waits until they answer.")
+		}
+		return s, err
 	}
 	return s, nil
 }
@@ -135,7 +168,7 @@ type found struct {
 
 // find puts first the devices that the text names in full.
 func (p page) find(ctx context.Context, text string) (f found, _ error) {
-	text = search.Tidy(text)
+	text = spelling.Tidy(text)
 	all, err := p.reception.Reportable(ctx, text)
 	if err != nil {
 		return f, err
@@ -154,7 +187,9 @@ func (p page) find(ctx context.Context, text string) (f found, _ error) {
 
 func (p page) report(ctx context.Context, q api.ReportQuery) (verdict, error) {
 	filed, err := p.reception.Report(ctx, q)
-	if err != nil {
+	if errors.Is(err, api.ErrUnsaved) || errors.Is(err, api.ErrSilent) {
+		return say("warn", "Phone an admin now", "This computer has a fault, and cannot say whether your report has gone. It may still reach the admins."), nil
+	} else if err != nil {
 		return verdict{}, err
 	}
 	return p.confirm(ctx, claim{api.News{At: api.Elsewhere, Report: filed.Report.Hash}, filed.Report.Device})

@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/console/browser"
 )
@@ -30,6 +31,9 @@ type daemon struct {
 	acts       atomic.Int32
 	// heard is the word of the other devices.
 	heard atomic.Bool
+	// cut is set while no other site answers.
+	cut    atomic.Bool
+	reason atomic.Pointer[string]
 }
 
 func (d *daemon) set(c api.Connection, down error) {
@@ -49,11 +53,15 @@ func (d *daemon) Reportable(context.Context, string) ([]api.Reportable, error) {
 	for i := range 29 {
 		all = append(all, api.Reportable{Name: fmt.Sprint("pc-", i), Site: "clinic"})
 	}
+	all[1].Reported, all[2].Removed = true, true
 	return all, nil
 }
 
-func (d *daemon) Report(context.Context, api.ReportQuery) (api.Filed, error) {
+func (d *daemon) Report(_ context.Context, q api.ReportQuery) (api.Filed, error) {
 	d.acts.Add(1)
+	if d.reason.Store(&q.Reason); strings.HasPrefix(q.Reason, "é") {
+		return api.Filed{}, api.ErrSilent
+	}
 	return api.Filed{Report: api.Report{Device: "odd", Hash: wire.Hash{1}}}, nil
 }
 
@@ -66,6 +74,9 @@ func (d *daemon) ReadOrders(context.Context, []string) (api.Orders, error) {
 }
 
 func (d *daemon) Confirm(_ context.Context, n api.News) (bool, error) {
+	if n.At == api.Elsewhere && n.Report == (wire.Hash{}) {
+		return !d.cut.Load(), nil
+	}
 	report := n.At == api.Elsewhere && n.Report == wire.Hash{1}
 	removal := n.At == api.AtSite && slices.Equal(n.Barred, []wire.Key{{2}})
 	return (report || removal) && d.heard.Load(), nil
@@ -85,10 +96,13 @@ func TestThePageFollowsTheConnection(t *testing.T) {
 	tab.Go(s.URL + "/#token=" + token)
 	tab.See("This computer is desk", "in touch with the other sites")
 
+	d.cut.Store(true)
+	tab.See("No answer from the other sites")
+
 	d.set(api.Connection{Touch: api.TouchSite}, nil)
 	tab.Type("Name", "pc")
 	tab.Click("Find")
-	tab.See("Connected to this site only", "9 more match")
+	tab.See("Connected to this site only", "9 more match", "already reported", "already removed")
 	tab.Type("Name", "jose")
 	tab.Click("Find")
 	tab.Miss("pc-1")
@@ -130,6 +144,21 @@ func TestThePageAwaitsAnotherDevicesWord(t *testing.T) {
 	tab.Miss("Phone an admin now")
 	if choose(); browser.Read(tab, chromedp.Evaluate[string](`document.getElementById("reason").value`)) != "" {
 		t.Error("the last reason goes with the next device")
+	}
+}
+
+func TestALongReasonAtAPausedDaemon(t *testing.T) {
+	d, s := serve(t)
+	tab := browser.Open(t)
+	tab.Go(s.URL + "/#token=" + token)
+	tab.Type("Name", "jose")
+	tab.Click("Find")
+	tab.Click("odd")
+	tab.Type("Taken from the front desk", strings.Repeat("é", 120))
+	tab.Click("Report it to the admins")
+	tab.See("cannot say whether your report has gone")
+	if got := *d.reason.Load(); got != strings.Repeat("é", reports.MaxReason/2) {
+		t.Errorf("the box took %d bytes", len(got))
 	}
 }
 
@@ -195,7 +224,7 @@ func TestARemovalIsDoneOnlyWhenNothingIsLeft(t *testing.T) {
 		{importer{orders: api.Orders{Short: 1}, err: replayed, heard: true}, "warn"},
 		{importer{err: wire.ErrForged}, ""},
 	} {
-		if got, _ := (page{c.importer}).removal(t.Context(), "qmesh-order4:AAAA"); got.Tone != c.want {
+		if got, _ := (page{reception: c.importer}).removal(t.Context(), "qmesh-order4:AAAA"); got.Tone != c.want {
 			t.Errorf("%+v gave %+v", c.importer, got)
 		}
 	}

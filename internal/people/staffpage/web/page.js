@@ -5,6 +5,8 @@ const token = location.hash.slice("#token=".length);
 
 // An Ended means that the program behind the page has gone. Another user could take its port, so the page then asks no more.
 class Ended extends Error {}
+// What was asked may still be done after a Silence.
+class Silence extends Error {}
 
 async function post(name, body, patience = 60_000) {
   const response = await fetch(`data/${name}`, {
@@ -13,7 +15,7 @@ async function post(name, body, patience = 60_000) {
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(patience),
   }).catch((error) => {
-    throw error.name === "TimeoutError" ? new Error("this computer does not answer") : new Ended();
+    throw error.name === "TimeoutError" ? new Silence("this computer does not answer, and may still do what you asked") : new Ended();
   });
   if (response.status === 401) throw new Ended();
   if (!response.ok) throw new Error((await response.text()).trim());
@@ -24,7 +26,7 @@ const verdict = ({ tone, heading, lines }) => el(`div.card.alert.${tone}`, el("h
 const sentence = (clause) => `${clause.charAt(0).toUpperCase()}${clause.slice(1)}.`;
 
 function trouble(heading, error) {
-  if (!(error instanceof Ended)) return verdict({ tone: "bad", heading, lines: [sentence(error.message)] });
+  if (!(error instanceof Ended)) return verdict({ tone: "bad", heading: error instanceof Silence ? "No answer. Phone an admin" : heading, lines: [sentence(error.message)] });
   byId("forms").disabled = true;
   return verdict({ tone: "warn", heading: "This page has closed", lines: ["Open qmesh again from the computer's menu."] });
 }
@@ -76,6 +78,12 @@ function onSubmit(form, container, failure, act) {
   };
 }
 
+// A report holds 200 bytes, and an accented letter takes two.
+byId("reason").oninput = ({ target }) => {
+  const { read } = new TextEncoder().encodeInto(target.value, new Uint8Array(target.maxLength));
+  if (read < target.value.length) target.value = target.value.slice(0, read);
+};
+
 let chosen;
 
 function choose(device) {
@@ -92,9 +100,13 @@ onSubmit("find", "found", "Nothing could be looked up", async () => {
   clear("reported");
   const { devices, more } = await post("find", byId("whom").value);
   if (devices.length === 0) {
-    return verdict({ tone: "warn", heading: "No device found", lines: ["Try part of the name. For someone from another site, give the whole of it. Otherwise phone an admin."] });
+    return verdict({ tone: "warn", heading: "No device found", lines: ["Try part of the name. For someone from another site, give the whole name or the staff number. A device that has been removed is found only by its own name. Otherwise phone an admin."] });
   }
-  const offer = (d) => Object.assign(el("button.device", el("strong", d.name), el("span.muted", [d.owner, d.site].filter(Boolean).join(" · "))), { type: "button", onclick: () => choose(d) });
+  const offer = (d) => {
+    const state = d.removed ? "already removed" : d.reported && "already reported, and waiting for the admins";
+    const button = el("button.device", el("strong", d.name), el("span.muted", [d.owner, d.site, state].filter(Boolean).join(" · ")));
+    return Object.assign(button, { type: "button", disabled: d.removed, onclick: () => choose(d) });
+  };
   return [el("p.asked", "Choose the device that is missing:"), devices.map(offer), more > 0 && el("p.muted", `${more} more match, so give more of the name.`)];
 });
 
