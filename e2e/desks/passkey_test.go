@@ -296,3 +296,41 @@ func TestAnAdminMovesFromTheBrowsersKeyToAnAgents(t *testing.T) {
 	d.counts(tag, true)
 	rig.WantText(t, a.stopAgent().Stdout, "the passkey said: approve "+tag)
 }
+
+func TestThePageLeadsToWhatIsUrgentAndExplainsItsDeadEnds(t *testing.T) {
+	d, p := openAgentsPage(t)
+	late := d.newPhone()
+	late.open(p.link)
+	if late.See("That link has been used already"); late.shows("passphrase") {
+		t.Error(late.Text())
+	}
+
+	d.change("edit", "clinic3-3", "--owner", "Ann Lee")
+	d.Sign("admin1", atOffice, "remove", "clinic3-1")
+	d.Run(atOffice, "report", "clinic3-2")
+	p.See("Remove clinic3-1", "Remove clinic3-2")
+	p.inOrder(t, "Remove clinic3-2", "Remove clinic3-1")
+
+	p.Click("Remove a device…")
+	if focused := browser.Read(p.Tab, chromedp.Evaluate[string]("document.activeElement.placeholder")); focused != "Name, owner, site or tag" {
+		t.Errorf("the shortcut leads to %q", focused)
+	}
+	p.Type("Name, owner, site or tag", "ann lee")
+	p.Click("clinic3-3")
+	p.See("Remove clinic3-3")
+	p.evaluate(`while (document.querySelector(".cards > [inert]")) await new Promise((resolve) => setTimeout(resolve, 20));
+		new MutationObserver(() => (window.rested = true)).observe(document.querySelector(".cards"), {attributeFilter: ["inert"], subtree: true})`)
+	p.Type("Why (optional)", "left on")
+	if p.See("left on"); browser.Read(p.Tab, chromedp.Evaluate[bool]("Boolean(window.rested)")) {
+		t.Error("typing a reason disables the card")
+	}
+	p.evaluate(`document.querySelector("[placeholder^=Why]").value += " a bus"; document.querySelector(".cards button.bad").click()`)
+	p.See("You approved it.", "left on a bus")
+	d.change("remove", "clinic3-3")
+	d.Settle()
+	p.open(p.url)
+	p.See("clinic3-3 is removed", "owner: Ann Lee")
+
+	d.change("admin", "remove", "admin4")
+	p.See("The admins have retired your key")
+}

@@ -7,6 +7,9 @@ import (
 	"qmesh/internal/core/policy"
 )
 
+// DarkSite is the Cause of the last Doubt in every answer.
+const DarkSite = "dark-site"
+
 // Now answers for the present, as a device's gate would by its view.
 func Now(p Present, q Question) (Answer, error) {
 	v, now := p.Dated(), p.Now
@@ -50,6 +53,6 @@ func Now(p Present, q Question) (Answer, error) {
 	if v != p.View {
 		a.doubt("clocks", "This device has no date from the vouchers, so expiries and timed rules go by its own clock: %s.", date.UTC().Format(time.RFC3339))
 	}
-	a.doubt("dark-site", "A device that is cut off, as this one may be, goes by its older log until its lease ends. To list what that could still let in, add '--at now' on a voucher.")
+	a.doubt(DarkSite, "A device that is cut off, as this one may be, goes by its older log until its lease ends.")
 	return a, nil
 }

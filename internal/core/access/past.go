@@ -118,6 +118,6 @@ func (s *sweep) addDoubts(a *Answer, e Evidence, last int) {
 	case suspendable:
 		a.doubt("suspensions", "Only the suspensions that this voucher saw are counted. It may have missed one of a device marked suspendable.")
 	}
-	a.doubt("dark-site", "The log does not show who was cut off. Such a device hears of no change. It goes by its older log for up to %s, and then keeps only the tunnels between a voucher and its networks' members.",
+	a.doubt(DarkSite, "The log does not show who was cut off. Such a device hears of no change. It goes by its older log for up to %s, and then keeps only the tunnels between a voucher and its networks' members.",
 		strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace((time.Duration(s.lease) * time.Millisecond).String()))
 }

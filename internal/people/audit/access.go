@@ -68,13 +68,19 @@ func Present(ctx context.Context, d Device) (access.Present, error) {
 	return p, err
 }
 
-// AccessNow answers by a device's view.
-func AccessNow(ctx context.Context, d Device, q access.Question) (access.Answer, error) {
+// AccessNow answers by a device's view. askVoucher tells the reader how to ask AccessAtVoucher about the present.
+func AccessNow(ctx context.Context, d Device, q access.Question, askVoucher string) (access.Answer, error) {
 	p, err := Present(ctx, d)
 	if err != nil {
 		return access.Answer{}, err
 	}
-	return access.Now(p, q)
+	a, err := access.Now(p, q)
+	for i, doubt := range a.Doubts {
+		if doubt.Cause == access.DarkSite {
+			a.Doubts[i].Text += " To list what that could still let in, " + askVoucher + "."
+		}
+	}
+	return a, err
 }
 
 // AccessAtVoucher answers by a voucher's history and notes. The voucher checked each signature when it took it in.
@@ -84,6 +90,8 @@ func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period)
 	if errors.Is(err, replica.ErrPartial) {
 		if beginning, failure := d.Export(ctx, api.Beginning); failure == nil {
 			data, open, err = beginning, chain.OpenBeginning, nil
+		} else {
+			err = fmt.Errorf("%w: this device does not hold the log's older entries; for a past time, ask at a voucher that has finished fetching them", replica.ErrPartial)
 		}
 	}
 	if err != nil {

@@ -59,7 +59,7 @@ then, or "if-cut-off" if it had lost its access less than a lease before.`,
 			}
 			return a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
 				if at == "" {
-					return a.printAccess(audit.AccessNow(ctx, svc, q))
+					return a.printAccess(audit.AccessNow(ctx, svc, q, "add '--at now' on a voucher"))
 				}
 				return a.printAccess(audit.AccessAtVoucher(ctx, svc, q, period))
 			})(cmd, args)

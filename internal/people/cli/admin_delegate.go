@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
+	"qmesh/internal/people/words"
 )
 
 func (a *app) delegateCommand() *cobra.Command {
@@ -119,6 +120,7 @@ type delegateRow struct {
 	Used       int       `json:"used"`
 	Expires    time.Time `json:"expires"`
 	RemoveOnly bool      `json:"remove_only,omitempty"`
+	Stopped    string    `json:"stopped,omitempty"`
 }
 
 func (a *app) delegateListCommand() *cobra.Command {
@@ -133,9 +135,9 @@ func (a *app) delegateListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := []delegateRow{}
+			rows, waiting := []delegateRow{}, signer.Survey(l)
 			for _, g := range l.Roster().Delegations() {
-				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.NextUse(requests.Taken...), g.Expires.Time(), g.RemoveOnly})
+				rows = append(rows, delegateRow{g.Name, g.Key, g.Tags, g.Networks, g.Uses, g.NextUse(requests.Taken...), g.Expires.Time(), g.RemoveOnly, words.Stopped(waiting, g.Key)})
 			}
 			return report(a, rows, func() {
 				t := newTable(a.Stdout, "NAME", "KEY", "USED", "EXPIRES", "TAGS", "NETWORKS", "MAY")
@@ -143,6 +145,9 @@ func (a *app) delegateListCommand() *cobra.Command {
 					may := "add, edit, remove"
 					if g.RemoveOnly {
 						may = "remove"
+					}
+					if g.Stopped != "" {
+						may = "nothing: " + g.Stopped
 					}
 					t.row(g.Name, g.Key.Short(), fmt.Sprintf("%d of %d", g.Used, g.Uses), g.Expires.Local().Format(minute), someOf(g.Tags, 5), someOf(g.Networks, 3), may)
 				}

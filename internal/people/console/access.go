@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/core/access"
 	"qmesh/internal/people/audit"
+	"qmesh/internal/people/words"
 )
 
 const (
@@ -61,7 +62,7 @@ func (in *inquirer) ask(r *http.Request) (accessView, error) {
 	if q.accessQuestion != asked {
 		return accessView{Working: true}, nil
 	} else if q.err != nil {
-		return accessView{Refused: q.err.Error()}, nil
+		return accessView{Refused: words.Plainly(q.err)}, nil
 	}
 	start, _ := strconv.Atoi(r.FormValue("start")) // anything else is the first page
 	devices := q.answer.Devices
@@ -102,7 +103,7 @@ func (in *inquirer) answer(ctx context.Context, asked accessQuestion) (access.An
 	if err != nil {
 		return access.Answer{}, err
 	} else if asked.at == "" {
-		return audit.AccessNow(ctx, in.device, q)
+		return audit.AccessNow(ctx, in.device, q, "type now as the time, in a voucher's console")
 	}
 	zone, err := time.LoadLocation(asked.zone)
 	if err != nil {

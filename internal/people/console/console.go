@@ -75,7 +75,8 @@ func Handler(d Device, token string) http.Handler {
 		if err != nil {
 			return rulesView{}, err
 		}
-		return viewRules(p, r.FormValue("find")), nil
+		waiting, err := d.Waiting(r.Context())
+		return viewRules(p, waiting, r.FormValue("find")), err
 	}))
 	data.Handle("/data/access", Answer((&inquirer{device: d}).ask))
 	data.Handle("/data/log", Answer(func(r *http.Request) ([]api.Entry, error) {

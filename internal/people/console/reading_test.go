@@ -98,7 +98,7 @@ func TestTheListOfDevicesSaysWhenItIsOld(t *testing.T) {
 
 func TestNoPageScrollsSidewaysOnAPhone(t *testing.T) {
 	_, tab := openCrowded(t)
-	tab.Do(chromedp.EmulateViewport(360, 800))
+	tab.Do(chromedp.EmulateViewport(320, 800))
 	for page, text := range map[string]string{"Overview": "clinic-140-gateway", "Devices": "<b>0.5", "Rules": "helpdesk", "Removals": "Their leases", "History": "24,951"} {
 		tab.Click(page)
 		tab.See(text)

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"qmesh/internal/core/access"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/people/words"
 )
 
 type rulesView struct {
@@ -24,6 +27,7 @@ type delegationView struct {
 	Uses       int       `json:"uses"`
 	Expires    time.Time `json:"expires"`
 	Ended      bool      `json:"ended"`
+	Stopped    string    `json:"stopped,omitempty"`
 }
 
 type networkView struct {
@@ -39,17 +43,18 @@ type ruleView struct {
 	Idle bool `json:"idle,omitempty"`
 }
 
-// viewRules keeps the networks whose names hold some text, and of the others the rules that do.
-func viewRules(p access.Present, find string) rulesView {
+// viewRules keeps the networks whose names hold some text, and of the others the rules that do or that let one of those in.
+func viewRules(p access.Present, waiting signer.Situation, find string) rulesView {
 	v, find := p.Dated(), strings.ToLower(strings.TrimSpace(find))
 	date, _ := v.Date(p.Now)
 	all := rulesView{Networks: []networkView{}, Delegations: lists.Map(v.Roster.Delegations(), func(g roster.Delegation) delegationView {
-		return delegationView{g.Name, g.Tags, g.Networks, g.RemoveOnly, g.NextUse(), g.Uses, g.Expires.Time(), g.Expires.PassedBy(date)}
+		return delegationView{g.Name, g.Tags, g.Networks, g.RemoveOnly, g.NextUse(), g.Uses, g.Expires.Time(), g.Expires.PassedBy(date), words.Stopped(waiting, g.Key)}
 	})}
+	named := lists.Filter(v.Roster.Networks(), func(n roster.Network) bool { return strings.Contains(n.Name, find) })
 	for _, n := range v.Roster.Networks() {
 		shown, whole := networkView{n.Name, n.Open(), []ruleView{}}, strings.Contains(n.Name, find)
 		for i, rule := range n.Rules {
-			if text := policy.FormatRule(v.Roster, rule); whole || strings.Contains(strings.ToLower(text), find) {
+			if text := policy.FormatRule(v.Roster, rule); whole || letsInAny(rule, named) || strings.Contains(strings.ToLower(text), find) {
 				shown.Rules = append(shown.Rules, ruleView{i + 1, text, !v.InForce(&rule, p.Now)})
 			}
 		}
@@ -58,4 +63,11 @@ func viewRules(p access.Present, find string) rulesView {
 		}
 	}
 	return all
+}
+
+// letsInAny reports whether a rule's pattern stands for one of some networks.
+func letsInAny(rule roster.Rule, networks []roster.Network) bool {
+	return rule.From.AnyNetwork && slices.ContainsFunc(networks, func(n roster.Network) bool {
+		return slices.Contains(rule.Among, n.Name) || rule.Among == nil && !slices.Contains(rule.Except, n.Name)
+	})
 }

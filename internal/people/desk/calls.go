@@ -153,6 +153,8 @@ type greeting struct {
 	// Agent means that Key is at the agent. Otherwise Successor is the greeting of the agent's key, if the browser is paired with that too.
 	Agent     bool      `json:"agent,omitempty"`
 	Successor *greeting `json:"successor,omitempty"`
+	// Retired means that Key was an admin's, and no longer is.
+	Retired bool `json:"retired,omitempty"`
 	// Signer changes with an upgrade, upon which an open page loads itself again.
 	Signer string `json:"signer"`
 	// Restored means that the link also lets the earlier key's browser back in.
@@ -164,6 +166,7 @@ func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
 	switch s, err := d.seatOf(r); {
 	case s.key() != wire.Key{}: // whether or not that is an admin's yet
 		g.Request, g.Key, g.Agent = s.String(), s.key(), s.atAgent
+		g.Retired = errors.Is(err, errRetired)
 		if next := s.successor; next != nil {
 			g.Successor = &greeting{Request: next.String(), Key: next.Desk.Admin}
 		}

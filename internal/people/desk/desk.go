@@ -175,7 +175,10 @@ func (d *Desk) checkAlone(ctx context.Context) error {
 	return r.CheckDesk(here)
 }
 
-var errNotEnrolled = errors.New("your key is not an admin's at this desk")
+var (
+	errNotEnrolled = errors.New("your key is not an admin's at this desk")
+	errRetired     = fmt.Errorf("%w any more", errNotEnrolled)
+)
 
 // serves refuses a key that is not an admin's, or that was enrolled at another desk. The
 // membership is for admins only, and a desk that has moved might now be beside another.
@@ -188,6 +191,13 @@ func (d *Desk) serves(ctx context.Context, key wire.Key) error {
 	here, err := d.cfg.Site.describe(key, d.device)
 	if err != nil {
 		return err
+	}
+	if !r.Authority().IsAdmin(key) {
+		for _, earlier := range l.Predecessors() {
+			if earlier.Authority.IsAdmin(key) {
+				return errRetired
+			}
+		}
 	}
 	enrolled, _ := r.Desk(key)
 	if !r.Authority().IsAdmin(key) || enrolled.Device != here.Device || enrolled.Domain != here.Domain {

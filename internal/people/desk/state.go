@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -60,6 +61,8 @@ type memo struct {
 	inputs   wire.Hash
 	table    *wallet.Table
 	removed  []loggedRemoval
+	// owners holds those of the devices on the cards, since the log forgets the owner of a device that it removes.
+	owners map[wire.Key]string
 	// checking is held by whoever checks a table's cards in the background.
 	checking sync.Mutex
 }
@@ -198,9 +201,14 @@ func (d *Desk) lay(r *http.Request, seat seat) (s state, l *chain.Ledger, err er
 			m.inputs = wire.Hash{}
 			return s, nil, err
 		}
+		m.keepOwners()
 		m.awaitChecks(r.Context(), checked)
 	}
 	for _, c := range m.choose(r) {
+		if c.Device != nil && c.Device.Owner == "" {
+			c.Device = new(*c.Device)
+			c.Device.Owner = m.owners[c.Device.Key]
+		}
 		s.Cards = append(s.Cards, card{Card: c})
 	}
 	s.Waits = slices.ContainsFunc(m.table.Cards, func(c wallet.Card) bool { return c.ID != "" })
@@ -213,6 +221,19 @@ func (d *Desk) lay(r *http.Request, seat seat) (s state, l *chain.Ledger, err er
 		s.Warnings = append(s.Warnings, "This link names no device that your desk knows. Go back, and search for the device by name.")
 	}
 	return s, m.ledger.Clone(), nil
+}
+
+func (m *memo) keepOwners() {
+	owners := map[wire.Key]string{}
+	for _, r := range m.removed {
+		owners[r.Key] = m.owners[r.Key]
+	}
+	for _, c := range m.table.Cards {
+		if d := c.Device; d != nil {
+			owners[d.Key] = cmp.Or(d.Owner, m.owners[d.Key])
+		}
+	}
+	m.owners = owners
 }
 
 // choose picks and orders the cards that a page asks for.

@@ -23,6 +23,7 @@ import (
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/console"
 	"qmesh/internal/people/search"
+	"qmesh/internal/people/words"
 )
 
 //go:embed web
@@ -69,18 +70,10 @@ func answer[Q, A any](do func(context.Context, Q) (A, error)) http.Handler {
 		}
 		a, err := do(r.Context(), q)
 		if err != nil {
-			return a, errors.New(plainly(err))
+			return a, errors.New(words.Plainly(err))
 		}
 		return a, nil
 	})
-}
-
-// plainly leaves out the name of a refusal, which is for scripts.
-func plainly(err error) string {
-	if reason := wire.Reason(err); reason != "" {
-		return strings.Replace(err.Error(), string(reason)+": ", "", 1)
-	}
-	return err.Error()
 }
 
 type page struct {

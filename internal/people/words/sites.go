@@ -65,7 +65,7 @@ func site(rows []api.Site) Site {
 	if orLater {
 		s.Heard += " or later"
 	}
-	unjudged := heard == nil && first.Health == string(fleet.Degraded)
+	unjudged := first.SiteHeard == nil && first.Health == string(fleet.Degraded)
 	if first.Unsure || unjudged {
 		s.Health = Unknown
 	}

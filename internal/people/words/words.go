@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/device/api"
 )
 
@@ -85,4 +86,12 @@ func SilentSince(r api.Receipts) string {
 		return ""
 	}
 	return strings.Join(sites, ", ") + " fell silent only after the removal had had time to get there, so it is likely that only the receipts are lacking"
+}
+
+// Plainly leaves the name of a refusal, which is for scripts, out of an error.
+func Plainly(err error) string {
+	if reason := wire.Reason(err); reason != "" {
+		return strings.Replace(err.Error(), string(reason)+": ", "", 1)
+	}
+	return err.Error()
 }

@@ -16,6 +16,7 @@ func TestASiteHasOneRowThatClaimsNoMoreThanIsKnown(t *testing.T) {
 		"[gw] dark, 15m0s ago or later, 4m0s, or have ended": {{Voucher: "gw", Health: "dark", SiteHeard: new(900.0), OrLater: true, LeaseLeft: new(240.0), MayHaveLapsed: true}},
 		"[gw] unknown, , ":             {{Voucher: "gw", Health: "degraded", LeaseLeft: new(240.0)}},
 		"[gw] unknown, 2m0s ago, 4m0s": {{Voucher: "gw", Health: "dark", Unsure: true, Heard: new(120.0), LeaseLeft: new(240.0)}},
+		"[gw] unknown, 1s ago, ":       {{Voucher: "gw", Health: "degraded", Heard: new(1.0), LeaseLeft: new(240.0)}},
 		"[] , , ":                      {{}},
 	} {
 		sites := Sites(append(rows, api.Site{Network: "next"}))

@@ -10,7 +10,7 @@ const typed = (id) => document.getElementById(id).value.trim();
 function delegation(g) {
   const spent = g.used >= g.uses;
   return [
-    el("div.name", g.name), g.remove_only ? "remove" : "add, edit, remove", pills(g.tags, 5), pills(g.networks, 3),
+    el("div.name", g.name), g.stopped ? pill(g.stopped, "bad") : g.remove_only ? "remove" : "add, edit, remove", pills(g.tags, 5), pills(g.networks, 3),
     spent ? pill(`all ${number(g.uses)}`, "bad") : `${number(g.used)} of ${number(g.uses)}`,
     g.ended ? pill(`ended ${moment(g.expires)}`, "bad") : moment(g.expires),
   ];
@@ -23,7 +23,7 @@ function rulesOf(n) {
 }
 
 export async function rules(status, argument) {
-  const { delegations, networks } = await getList(status, "rules", { find: typed("find-rule") }, period());
+  const { delegations, networks } = await getList(status, "rules", { find: typed("find-rule") }, [period(), status.waiting]);
   const start = Math.max(0, Math.min(whole(argument, 0), networks.length - 1));
   return [
     el("h2", "Delegations"),
@@ -36,11 +36,15 @@ export async function rules(status, argument) {
   ];
 }
 
-let question;
+// The question outlasts a reload.
+let question = JSON.parse(sessionStorage.getItem("question"));
+for (const id of ["target", "at"]) document.getElementById(id).value = question?.[id] ?? "";
+if (question) question.asked = Date.now();
 
 // askAboutAccess takes the question that has been typed.
 export function askAboutAccess() {
   question = { target: typed("target"), at: typed("at"), asked: Date.now() };
+  sessionStorage.setItem("question", JSON.stringify(question));
 }
 
 const tones = { allowed: "good", uncertain: "warn" };

@@ -20,6 +20,8 @@ func DeviceOf(r *roster.Roster, key wire.Key) Device {
 	d := Device{Name: signer.DeviceName(r, key), Key: key}
 	if m, ok := r.Member(key); ok {
 		d.Owner, d.Networks, d.Tags = m.Owner, m.Networks, m.Tags
+	} else if place, ok := r.Place(key); ok {
+		d.Networks, d.Tags = place.Networks, place.Tags
 	}
 	return d
 }

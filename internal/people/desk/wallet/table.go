@@ -85,8 +85,8 @@ func LayRemovals(l *chain.Ledger, admin Admin, reports []Report, spared ...wire.
 		switch {
 		case !c.Urgent:
 			return 1
-		case c.Device == nil || newest[c.Device.Key] == 0: // an admin proposed it
-			return -len(reports) - 1
+		case c.Device == nil:
+			return 0
 		}
 		return -newest[c.Device.Key]
 	}

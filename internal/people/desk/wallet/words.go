@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -95,19 +96,29 @@ const (
 	ownWords = `"(?:[^"\\]|\\.)*"|reason: .*`
 	rule     = `(\S+) -> (\S+) (\w+)(?:/([\d,-]+))?`  // as policy.FormatRule writes it
 	length   = `(?:^| )(?:\d+h)?\d+m\d+s(?:[ ,;.]|$)` // as time.Duration does
+	moment   = `\d{4}-\d\d-\d\dT\d\d:\d\d(?::\d\d)?Z`
+	selector = `^network:\S+ lets|^'any' matches`
 )
 
-var notation = regexp.MustCompile(ownWords + "|" + rule + "|" + length)
+var notation = regexp.MustCompile(ownWords + "|" + rule + "|" + length + "|" + moment + "|" + selector)
 
-// plain spells out the access rules and the lengths of time in one of the signer's lines.
+// plain spells out the access rules, the times and the lengths of time in one of the signer's lines.
 func plain(line string) string {
 	return notation.ReplaceAllStringFunc(line, func(text string) string {
 		bare := strings.Trim(text, " ,;.")
 		if d, err := time.ParseDuration(bare); err == nil {
 			return strings.Replace(text, bare, spellLength(d), 1)
 		}
-		if part := notation.FindStringSubmatch(text); part[1] != "" {
+		if t, err := policy.FixedTime(text); err == nil {
+			return strings.Replace(t.UTC().Format("2 January 2006 at 15:04:05 UTC"), ":00 UTC", " UTC", 1)
+		}
+		switch part := notation.FindStringSubmatch(text); {
+		case part[1] != "":
 			return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how(part[3], part[4]))
+		case strings.HasPrefix(text, "network:"):
+			return "the rule for " + clinics(strings.TrimSuffix(strings.TrimPrefix(text, "network:"), " lets")) + " lets"
+		case text == "'any' matches":
+			return "“all its devices” includes"
 		}
 		return text
 	})
@@ -160,7 +171,11 @@ func whom(selector string) string {
 		case "tag":
 			traits += " tagged " + name
 		default:
-			traits += " with addresses in " + part
+			if address, single := strings.CutSuffix(part, "/32"); single {
+				subject, traits = "the machine", traits+" at "+address
+			} else {
+				traits += " with addresses in " + part
+			}
 		}
 	}
 	if except != nil {

@@ -20,6 +20,9 @@ func TestEachFormOfRuleIsSpeltOut(t *testing.T) {
 		"device:pc -> 192.168.1.0/24 icmp":                   "from pc to devices with addresses in 192.168.1.0/24, by ping",
 		`record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`: `record "Ann -> Bob tcp, 1h0m0s" as the owner of pc`,
 		"remove pc for good; reason: desk -> bin today":      "remove pc for good; reason: desk -> bin today",
+		"any -> 10.0.0.9/32 any until 2031-01-01T10:00Z":     "from all its devices to the machine at 10.0.0.9, in any way until 1 January 2031 at 10:00 UTC",
+		"network:* lets in members of all 3 networks":        "the rule for every clinic lets in members of all 3 networks",
+		"'any' matches no routed machine":                    "“all its devices” includes no routed machine",
 		"make leases last 24h0m0s":                           "make leases last 24 hours",
 		"a lease of 1h30m0s, and not 2m0s.":                  "a lease of 1 hour 30 minutes, and not 2 minutes.",
 	} {

@@ -26,6 +26,9 @@ const refusals = [401, 405, 423];
 // invitedKey returns the agent's key, if a link can still pair a passkey with it.
 export const invitedKey = async (link) => challenge({ link, token: await ownToken() }).then(({ admin }) => admin, (error) => (refusals.includes(error.status) ? null : Promise.reject(error)));
 
+// hasPasskey reports whether the desk has an agent that some passkey is paired with.
+export const hasPasskey = async () => challenge({ token: await ownToken() }).then(() => true, () => false);
+
 export function showPairing(link, key, done) {
   const pair = async () => {
     await desk("agent/admit", { body: await prove({ link, token: await ownToken() }, passkey.register) });

@@ -66,6 +66,12 @@ const watcher = new IntersectionObserver((entries) => {
   redraw();
 }, { threshold: 0.51 });
 
+// typedInto describes the chosen device's card without its reason. The admin's own typing is no change that they need time to read.
+function typedInto({ approve, reasons, ...rest }) {
+  const chosen = new URLSearchParams(location.hash.slice(1)).get("remove");
+  return approve && !approve.item && approve.device === chosen ? JSON.stringify([rest, approve.read]) : undefined;
+}
+
 let drawn = new Map();
 let places;
 
@@ -95,7 +101,7 @@ export function showCards(container, cards, notes, taps) {
   };
   const nodes = withNotes(cards, notes).map((item) => (notes.includes(item)
     ? Object.assign(keep(item, () => drawNote(item, taps.forget)), { identity: JSON.stringify(item) })
-    : Object.assign(keep(item, () => watched(item)), { identity: JSON.stringify([item.approve, item.reject]) })));
+    : Object.assign(keep(item, () => watched(item)), { identity: JSON.stringify([item.approve, item.reject]), typedInto: typedInto(item) })));
   if (routine.length > 1) {
     const all = routine.map((card) => card.approve);
     nodes.push(Object.assign(keep([all, others, unseen], () => el("div.stack", action("button.good", `Approve all ${all.length} above`, () => taps.decide(all, routine)),
@@ -110,7 +116,7 @@ export function showCards(container, cards, notes, taps) {
   nodes.forEach((node, i) => container.children[i] === node || container.insertBefore(node, container.children[i] ?? null));
   drawn = next;
 
-  const placeOf = (node) => `${node.identity} ${Math.round(node.getBoundingClientRect().bottom + scrollY)}`;
+  const placeOf = (node) => node.typedInto ?? `${node.identity} ${Math.round(node.getBoundingClientRect().bottom + scrollY)}`;
   const now = nodes.map(placeOf);
   const moved = nodes.filter((node, i) => places && !places.has(now[i]));
   places = new Set(now);

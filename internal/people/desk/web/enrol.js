@@ -1,5 +1,5 @@
 // Making the key, and asking the admins to enrol it.
-import { signIn } from "./agent.js";
+import { hasPasskey, signIn } from "./agent.js";
 import { el } from "./common/dom.js";
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
@@ -59,15 +59,18 @@ export async function enrol(invitation, { admin, log, restored }, done) {
     el("p.muted", `Whoever controls ${location.hostname}, or the machine behind it, could capture this key. It must serve no other admin.`));
 }
 
-export function showLocked(done) {
+// showLocked is told whether the page was opened by a pairing link that no longer works.
+export async function showLocked(done, deadLink) {
+  const atAgent = await hasPasskey();
   display(el("div.card",
     el("h3", "Unlock your approvals"),
+    deadLink && el("p.warning", "That link has been used already, or is too old. If it was not you who used it, tell your IT lead at once."),
     el("p", "This browser is not paired with this desk. If you have a passkey, that lets it in."),
     action("button.good", "Unlock with my passkey", async () => {
       if (!(await signIn())) await recover();
       done();
     }),
-    el("p.muted", "If you locked your key with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
+    el("p.muted", atAgent ? "Otherwise ask your IT lead for a new link." : "If you locked your key with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
 }
 
 export const showNeedsLink = (why) => display(el("div.card", el("h3", "You need a new link"), el("p", sentence(why))));
@@ -82,9 +85,12 @@ export const requestCard = ({ request, key }, title, why) => el("div.card",
   el("p.fingerprint", key.slice(0, 12)));
 
 export function showRequest(hello, spare) {
+  if (hello.retired) {
+    return display(el("div.card", el("h3", "The admins have retired your key"), el("p", "It signs nothing any more. If you are still an admin, ask your IT lead for a new link.")));
+  }
   spare.querySelector("details")?.setAttribute("open", "");
   display(requestCard(hello, "Ask the admins to enrol your key",
-    "Your key signs nothing until they have. Send this line to another admin. If they have retired this key, ask your IT lead for a new one."), spare);
+    "Your key signs nothing until they have. Send this line to another admin."), spare);
 }
 
 export const successorCard = (successor) => successor && requestCard(successor, "Move to your agent's key",

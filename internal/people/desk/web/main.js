@@ -14,6 +14,8 @@ import { desk, recall, recallIfSettled, recoverBySpare, request, sign, sync, una
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 const [above, cards, below, finished, spare] = [el("div.above"), el("div.cards"), el("div"), el("div.finished"), el("div")];
+// shortcut leads past the cards to the search. It is in the header, so that its coming moves no button.
+const shortcut = document.getElementById("shortcut");
 
 // screen names what is on display, held is the tag of the state that it shows, and synced is cleared by any failure.
 let screen, held, synced, passkeyID, signing;
@@ -21,6 +23,8 @@ let screen, held, synced, passkeyID, signing;
 let installed;
 // atAgent means that the key is at the admin's agent, so that this browser has no record to keep and no votes to cast.
 let atAgent;
+// deadLink is set if the page was opened by a pairing link that did not pair it.
+let deadLink;
 let wake = () => {};
 
 // shown holds the cards of the last state, and trouble says why that may be out of date.
@@ -65,7 +69,8 @@ async function signHere(taps, answered) {
 const doubleTap = 2000;
 
 // decide signs one tap on each of some cards. An agent's cards come one at a time.
-async function decide(taps, answered) {
+async function decide(offered, answered) {
+  const taps = offered.map(search.withReason);
   if (signing) throw new Error("wait until your last answer has been signed");
   if (lastSigned?.taps === JSON.stringify(taps) && lastSigned.shown === shown && Date.now() - lastSigned.at < doubleTap) return;
   signing = true;
@@ -99,11 +104,13 @@ async function showState(asked, state) {
   const notes = asides && Object.assign(el("details.card", el("summary", `${count(asides.length, "note")} for your IT lead`), asides.map((text) => el("p", text))), { open: Boolean(below.querySelector("details[open]")) });
   below.replaceChildren(el("div", !asked.has("remove") && [!shown.some((card) => card.approve || card.unchecked) && nothing("Nothing waits for you."), notes]));
   search.show(asked, found, shown[0]);
+  shortcut.hidden = asked.has("remove") || shown.filter((card) => !card.past).length < 2;
 }
 
 // show changes the screen, unless it is on display.
 async function show(name, draw) {
   if (screen !== name) await draw();
+  if (name !== "cards") shortcut.hidden = true;
   screen = name;
 }
 
@@ -113,6 +120,7 @@ async function followLink() {
   if (link) {
     const key = await agent.invitedKey(link);
     if (key) return show(link, () => agent.showPairing(link, key, () => wake())).then(() => true);
+    deadLink = true;
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
@@ -120,6 +128,7 @@ async function followLink() {
   if (invitation) {
     const hello = await greet(invitation);
     if (hello && !(await pair(invitation))) return show(invitation, () => enrol(invitation, hello, () => wake())).then(() => true);
+    deadLink = !hello;
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
@@ -154,6 +163,7 @@ async function refresh() {
     const extras = el("div", !atAgent && [successorCard(hello.successor), await spareLink()]);
     if (extras.textContent !== spare.textContent) spare.replaceChildren(extras);
     synced = true;
+    deadLink = false;
     held = undefined;
   }
   const followed = await answers.unsettled(shown);
@@ -179,7 +189,7 @@ async function refresh() {
 
 async function fail(error) {
   synced = false;
-  if (error.status === 401) return show("locked", () => showLocked(() => wake()));
+  if (error.status === 401) return show("locked", () => showLocked(() => wake(), deadLink));
   if (error.status === 423) return show("needs link", () => showNeedsLink(error.message));
   if (error.status === 403) return show("request", async () => showRequest(await desk("hello"), spare));
   return withConsequence(error.message);
@@ -213,6 +223,7 @@ onhashchange = () => {
   alert("action");
   wake();
 };
+shortcut.onclick = search.begin;
 search.onChange(() => wake());
 document.onvisibilitychange = () => wake();
 

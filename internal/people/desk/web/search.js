@@ -28,6 +28,17 @@ export const entering = () => entered !== undefined;
 // terms returns what the desk needs to know of the two boxes.
 export const terms = () => [["find", query.value], ["reason", reason.value.trim()]];
 
+export function begin() {
+  heading.scrollIntoView();
+  query.focus({ preventScroll: true });
+}
+
+// withReason gives the approval of the chosen device the reason that is in the box, which its card may not show yet.
+export function withReason(tap) {
+  const typed = reason.value.trim();
+  return typed && !tap.item && !tap.rejects && tap.device === chosen?.device && query.hidden ? { ...tap, reason: typed, shown: [typed] } : tap;
+}
+
 const choose = (device) => (location.hash = new URLSearchParams({ remove: device.key }));
 
 // chosen is the device whose card was last open.
