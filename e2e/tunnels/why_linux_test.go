@@ -45,7 +45,7 @@ func TestWhySaysCanReachOnlyWhenItHasSeenIt(t *testing.T) {
 	spare.Echo(":80")
 	wantWhy(t, laptop, "spare:80", api.ReachSeen, "")
 	rig.Firewall(spare.Host, "input", "tcp dport 81 drop")
-	wantWhy(t, laptop, "spare:81", api.ReachClosed, "the service behind that is down")
+	wantWhy(t, laptop, "spare:81", api.ReachBlocked, "has not answered")
 	wantWhy(t, laptop, "archive:104/udp", api.ReachUnknown, "UDP")
 	wantWhy(t, archive, "laptop archive:104", api.ReachUnknown, "run this on laptop")
 	wantWhy(t, m.Gateway, "laptop archive:104", api.ReachUnknown, "run this on laptop")

@@ -8,6 +8,6 @@
 
 **Fix.** That vote is a bound only if the voucher accepted the entry by itself. Otherwise, and in a file, the bound is the proposal.
 
-**Cost.** From a file, a device is `uncertain` for as long as its change waited for admins. That voucher's log still names the late approver as a decider.
+**Cost.** From a file, a device is `uncertain` for as long as its change waited for admins.
 
 **Test.** `TestALateQuorumDoesNotHideWhoHadAccess` in `internal/core/access`.

@@ -9,7 +9,7 @@ import (
 )
 
 // Files can renew a silent site's leases, and no pulse shows that. So whichever device fetches the grants tells every voucher.
-// Any member's word is taken, since it only lengthens a bound. The site stays dark.
+// A voucher that missed that has it from the collectors. Any member's word is taken, since it only lengthens a bound. The site stays dark.
 
 // A device tells of an errand in each of its first firstTellings ticks, and then once in tellEvery rounds.
 const firstTellings, tellEvery = 5, 10
@@ -31,6 +31,37 @@ type errands struct {
 	running  []Errand
 	tellings int
 	toldAt   time.Duration
+}
+
+// askForErrands has the collectors repeat what this voucher may have missed, while it takes some site's leases to be ending.
+func (n *Node) askForErrands() {
+	ending := func(s *site) bool {
+		best := n.best(s)
+		return s.dark && best != nil && n.leaseLeft(s, best) < tellEvery*n.round
+	}
+	if n.errandsAskedAt != 0 && n.now-n.errandsAskedAt < tellEvery*n.round/2 || !slices.ContainsFunc(n.sites, ending) {
+		return
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(n.collectors), wire.Key.Compare) {
+		if n.collectors[key].rows != nil {
+			n.errandsAskedAt = n.now
+			n.send(key, encode(kindErrands, n.timestamp()))
+		}
+	}
+}
+
+func (n *Node) retellErrands(to wire.Key) {
+	for _, s := range n.sites {
+		if s.filesEnd <= n.now || !n.view.IsVoucher(to) {
+			continue
+		}
+		for m := range n.view.Roster.Mentioning([]byte(s.network)) {
+			if m.Networks[0] == s.network {
+				n.send(to, encode(kindRenewal, renewal{For: m.Key, Age: max(n.authority().Lease-(s.filesEnd-n.now), 0)}))
+				break
+			}
+		}
+	}
 }
 
 // Carry gives the node all the errands that its device has.

@@ -91,6 +91,7 @@ func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, run: timestamp(idOf(wire.Key(cfg.Secret))), tickedAt: now, ledAt: now}
 	n.collectors, n.entries, n.doubtedAt, n.touchedAt = map[wire.Key]*collector{}, map[id]*entry{}, now, now
 	n.arrivals, n.spareAskedAt = map[wire.Key]bool{}, map[wire.Key]time.Duration{}
+	n.witnesses = map[wire.Key][]wire.Key{}
 	return n
 }
 
@@ -116,7 +117,7 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		n.doubtedAt, n.touchedAt = now, now
 	}
 	n.noteTravel(around)
-	n.tickedAt = now
+	n.tickedAt, n.nearby = now, around.Nearby
 	self, member := v.Member(v.Self)
 	if !member {
 		return n.out, n.tick()
@@ -135,6 +136,7 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		n.tellOfBench()
 		n.introduce()
 		n.judge(around.Lost)
+		n.askForErrands()
 	} else {
 		n.watch = watch{doubtedAt: now, touchedAt: now}
 		n.endOwnAlarm(self.Networks[0], around.Lost)
@@ -193,6 +195,12 @@ func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []by
 		n.sayWhere(from)
 	case kindArrived, kindUnmet:
 		n.heardWhere(from, body[0] == kindArrived)
+	case kindSeen:
+		decoded(body, func(spare wire.Key) { n.sayBeside(from, spare) })
+	case kindBeside:
+		decoded(body, func(spare wire.Key) { n.heardBeside(from, spare) })
+	case kindErrands:
+		n.retellErrands(from)
 	case kindOnBench:
 		n.heardOfBench(from)
 	case kindRenewal:

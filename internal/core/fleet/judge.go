@@ -23,7 +23,8 @@ type watch struct {
 	// touched is set once they have not, and cutOff once this voucher has said that it is.
 	touched, cutOff bool
 	// touchedBefore is touched for the earlier runs.
-	touchedBefore bool
+	touchedBefore  bool
+	errandsAskedAt time.Duration
 }
 
 type site struct {

@@ -22,6 +22,9 @@ const (
 	kindRenewal
 	kindUnmet
 	kindOnBench
+	kindSeen
+	kindBeside
+	kindErrands
 )
 
 const (

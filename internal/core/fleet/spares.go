@@ -12,8 +12,9 @@ import (
 
 // A gateway is often set up elsewhere and driven out later, so it answers for its site only once it has met that site's computers
 // on a LAN. The seventh release does not say. It is taken to have, unless it is a spare: a standby, or a voucher that has replaced another.
+// Its site's computers are then asked whether it is on their LAN.
 
-const askSpareEvery = time.Second
+const askSpareEvery, mostWitnesses = time.Second, 4
 
 type spares struct {
 	// arrived is set once this device is a gateway that has met its site.
@@ -24,6 +25,9 @@ type spares struct {
 	// arrivals holds what gateways have said of that, and spareAskedAt when each was last asked.
 	arrivals     map[wire.Key]bool
 	spareAskedAt map[wire.Key]time.Duration
+	// witnesses holds, for a spare that has not said, the computers that have it on their LAN.
+	witnesses map[wire.Key][]wire.Key
+	nearby    []wire.Key
 }
 
 // noteArrival takes two computers, or the only one, since a single laptop may be visiting the bench.
@@ -89,15 +93,55 @@ func (n *Node) Away(now time.Duration, v *view.View, keys []wire.Key) (away []wi
 		if gateway := member && (m.IsStandby() || v.IsVoucher(key)); !gateway || arrived {
 			continue
 		}
-		if said || m.IsStandby() || heirs[key] {
+		spare := m.IsStandby() || heirs[key]
+		if said || spare {
 			away = append(away, key)
 		}
 		if at, asked := n.spareAskedAt[key]; key != v.Self && (!asked || now-at >= askSpareEvery) {
 			n.spareAskedAt[key] = now
 			n.send(key, encode(kindWhere, n.timestamp()))
+			if spare && !said {
+				n.askWitnesses(m, keys)
+			}
 		}
 	}
 	return away, n.out
+}
+
+func (n *Node) askWitnesses(spare *roster.Member, keys []wire.Key) {
+	asked := 0
+	for _, key := range keys {
+		if asked < mostWitnesses && n.isComputerOf(spare, key) && !slices.Contains(n.witnesses[spare.Key], key) {
+			n.send(key, encode(kindSeen, spare.Key))
+			asked++
+		}
+	}
+}
+
+func (n *Node) isComputerOf(gateway *roster.Member, key wire.Key) bool {
+	m, ok := n.view.Member(key)
+	return ok && m.Networks[0] == gateway.Networks[0] && !n.view.IsVoucher(key) && !m.IsStandby()
+}
+
+func (n *Node) sayBeside(to, spare wire.Key) {
+	if slices.Contains(n.nearby, spare) {
+		n.send(to, encode(kindBeside, spare))
+	}
+}
+
+// heardBeside takes two computers' word, as noteArrival does.
+func (n *Node) heardBeside(from, key wire.Key) {
+	spare, member := n.view.Member(key)
+	if _, asked := n.spareAskedAt[key]; !asked || !member || n.arrivals[key] {
+		return
+	}
+	if n.isComputerOf(spare, from) && !slices.Contains(n.witnesses[key], from) {
+		n.witnesses[key] = append(n.witnesses[key], from)
+	}
+	if len(n.witnesses[key]) == 2 {
+		n.arrivals[key] = true
+		delete(n.witnesses, key)
+	}
 }
 
 func (n *Node) sayWhere(to wire.Key) {

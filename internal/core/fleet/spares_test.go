@@ -76,26 +76,85 @@ func TestASiteThatFilesRenewHasNotLapsed(t *testing.T) {
 	}
 }
 
+// withSpare returns a world in which a site has just gone dark, and has got a new gateway that is not there.
+func withSpare(t *testing.T, replaces bool) (w *world, old, spare *device) {
+	w = settled(t, 7)
+	old = w.gateways[6]
+	signer := wire.KeyFromSeed(wire.Digest("test/1", "spare"))
+	spare = &device{key: signer.Public(), signer: signer, site: old.site, around: Surroundings{Hubs: w.hubs}}
+	c := roster.Change{AddVouchers: []wire.Key{spare.key}, Add: []roster.Member{{Key: spare.key, Tunnel: wire.TunnelKey(spare.key), Name: "spare", Networks: []string{old.site}}}}
+	if replaces {
+		c.Remove, c.Replaces = []wire.Key{old.key}, old.key
+	}
+	w.apply(roster.Change{Format: 2})
+	w.apply(c)
+	w.restart(spare)
+	w.gateways, w.byKey[spare.key], old.off = append(w.gateways, spare), spare, true
+	return w, old, spare
+}
+
+// It looks just like a gateway that has replaced another in a data centre.
+func TestKnownIssueAGatewayAloneOnABenchHidesItsDarkSite(t *testing.T) {
+	t.Parallel()
+	w, old, _ := withSpare(t, true)
+	w.run(2 * promise)
+	w.want(w.gateways[:6], old, OK)
+}
+
 func TestAGatewayOnTheBenchDoesNotHideItsDarkSite(t *testing.T) {
 	t.Parallel()
 	for _, replaces := range []bool{false, true} {
-		w := settled(t, 7)
-		old, others := w.gateways[6], w.gateways[:6:6]
-		signer := wire.KeyFromSeed(wire.Digest("test/1", "spare"))
-		spare := &device{key: signer.Public(), signer: signer, site: old.site, around: Surroundings{Hubs: w.hubs, Nearby: []wire.Key{others[0].key}}}
-		c := roster.Change{AddVouchers: []wire.Key{spare.key}, Add: []roster.Member{{Key: spare.key, Tunnel: wire.TunnelKey(spare.key), Name: "spare", Networks: []string{old.site}}}}
-		if replaces {
-			c.Remove, c.Replaces = []wire.Key{old.key}, old.key
-		}
-		w.apply(roster.Change{Format: 2})
-		w.apply(c)
-		w.restart(spare)
-		w.gateways, w.byKey[spare.key], old.off = append(w.gateways, spare), spare, true
+		w, old, spare := withSpare(t, replaces)
+		others := w.gateways[:6]
+		spare.around.Nearby = []wire.Key{others[0].key}
 		w.run(2 * promise)
 		w.want(others, old, Dark, "site-dark site6")
 
 		spare.around.Nearby = []wire.Key{w.laptops[12].key, w.laptops[13].key}
 		w.run(promise)
 		w.want(others, old, map[bool]Health{false: Degraded, true: OK}[replaces], "site-back site6")
+	}
+}
+
+func TestAVoucherThatMissedTheCourierHearsOfItsFilesFromTheCollectors(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 7)
+	clinic, courier, absent := w.gateways[6], w.gateways[0], w.gateways[5]
+	w.apply(roster.Change{Lease: 20 * time.Minute})
+	w.run(promise)
+	clinic.off = true
+	w.run(15 * time.Minute)
+	w.drops = func(from, to *device, _ []byte) bool { return from == courier && to == absent }
+	courier.Carry([]Errand{{For: clinic.key, Began: w.now}})
+	w.run(time.Minute)
+	courier.off = true
+	w.run(14 * time.Minute)
+	if site := w.seen(absent, clinic); site.Health != Dark {
+		t.Errorf("it says %+v", site)
+	}
+	w.run(6 * time.Minute)
+	if site := w.seen(absent, clinic); site.Health != Lapsed {
+		t.Errorf("after those leases too: %+v", site)
+	}
+}
+
+func TestTwoComputersAnswerForASpareOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	w, _, standby := pairedWorld(t) // which is off, and so does not say where it is
+	asker, pcs := w.gateways[0], []*device{w.laptops[13]}
+	key := wire.KeyFromSeed(wire.Digest("test/1", "pc")).Public()
+	w.apply(roster.Change{Add: []roster.Member{{Key: key, Tunnel: wire.TunnelKey(key), Name: "pc", Networks: []string{standby.site}}}})
+	w.byKey[key] = &device{key: key, site: standby.site}
+	w.restart(w.byKey[key])
+	pcs, w.laptops = append(pcs, w.byKey[key]), append(w.laptops, w.byKey[key])
+	for i, pc := range pcs {
+		pc.off, pc.around.Nearby = false, []wire.Key{standby.key}
+		w.run(longestRound)
+		keys := []wire.Key{standby.key, pcs[0].key, pcs[1].key}
+		_, effects := asker.Away(w.now, w.viewOf(asker), keys)
+		w.carry(asker, effects)
+		if away, _ := asker.Away(w.now, w.viewOf(asker), keys); len(away) != 1-i {
+			t.Errorf("with %d beside it, %d are away", i+1, len(away))
+		}
 	}
 }

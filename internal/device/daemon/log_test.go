@@ -35,6 +35,11 @@ func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
 	t.Parallel()
 	d := historian(t)
 	want, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.History) })
+	if b, bad := chain.DecodeBundle(want); bad != nil || b.AddAcceptances(d.id.Key(), d.acceptanceTimes(b)) != nil {
+		t.Fatal(err, bad)
+	} else {
+		want = b.Encode()
+	}
 	file, size, ok := d.history()
 	if err != nil || !ok || size != len(want) {
 		t.Fatalf("%d bytes of %d, whole: %v, error: %v", size, len(want), ok, err)

@@ -77,16 +77,20 @@ func (d *Daemon) history() (file io.Reader, size int, ok bool) {
 	if archive == nil {
 		return nil, 0, false
 	}
-	times := make([]int64, b.Checkpoint.Head.Entry.Header.Position+1)
+	if b.AddAcceptances(d.id.Key(), d.acceptanceTimes(b)) != nil {
+		return nil, 0, false
+	}
+	return archive.EncodeWithPast(b)
+}
+
+func (d *Daemon) acceptanceTimes(history chain.Bundle) []int64 {
+	times := make([]int64, history.Checkpoint.Head.Entry.Header.Position+1)
 	for position := range times {
 		if noted, _ := account.Accepted(d.db, uint64(position)); !noted.IsZero() { // one that cannot be read bounds nothing
 			times[position] = noted.UnixMilli()
 		}
 	}
-	if b.AddAcceptances(d.id.Key(), times) != nil {
-		return nil, 0, false
-	}
-	return archive.EncodeWithPast(b)
+	return times
 }
 
 // beginning reads the entries before the first gap, beside the replica.

@@ -113,6 +113,8 @@ func (g *diagnosis) describeTrial(trial diag.Trial, userspace bool) {
 		g.doubt(topic, "%s answers the daemon's echo, but this machine's firewall was not tried; name a TCP port", to)
 	case !connecting:
 		g.doubt(topic, "%s does not answer an echo, though many machines never do; name a TCP port", to)
+	case userspace && !to.Routed() && !to.Member.Phone():
+		g.fail(topic, "%s runs with --userspace, and the service behind its --expose for %s has not answered", to, service)
 	case to.Routed():
 		g.fail(topic, "%s takes no connection: it is off, has no route back to the mesh, or a firewall there or on %s stops %s", to, to.Member.Name, service)
 	default:

@@ -50,7 +50,7 @@ func scriptParams(t *testing.T) testscript.Params {
 		RequireExplicitExec: true,
 		Setup:               setUpScript,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"await": awaitOutput, "capture": captureOutput, "get": httpGet, "mangle": mangleFile,
+			"await": awaitOutput, "capture": captureOutput, "get": httpGet, "knock": knock, "mangle": mangleFile,
 		},
 	}
 }
@@ -132,6 +132,14 @@ func httpGet(ts *testscript.TestScript, _ bool, args []string) {
 		_, err = io.Copy(ts.Stdout(), resp.Body)
 		return err
 	})
+}
+
+// knock ADDRESS opens a TCP connection, and waits until the other end closes it.
+func knock(ts *testscript.TestScript, _ bool, args []string) {
+	c, err := new(net.Dialer).DialContext(context.Background(), "tcp", args[0])
+	ts.Check(err)
+	defer c.Close()
+	_, _ = io.Copy(io.Discard, c) // a reset ends it too
 }
 
 // mangle HOW FROM TO copies a file as mail, Notepad or an accident would leave it.

@@ -36,7 +36,7 @@ func (t *Batch) Passed(verdict *policy.Verdict, packets, size int) {
 	t.count(verdict.From, verdict.To, false, packets, size)
 }
 
-// Refused counts the packet from a peer's tunnel that the gate has just stopped.
+// Refused counts the packet from a peer's tunnel, or from this device, that the gate has just stopped.
 func (t *Batch) Refused(peer wire.Key, verdict *policy.Verdict, size int) {
 	if from, ok := t.Pass.Layout().Roster.Member(peer); ok && verdict.Refusal != wire.ErrMalformed {
 		t.count(from, nil, true, 1, size)
