@@ -21,7 +21,7 @@ import (
 //   - tag, untag, join-network, leave-network, add-route, remove-route: value.
 //   - set-owner, set-expiry, move-phone, add-standby: owner, expires or gateway, which is absent if it was taken away.
 //   - add-rule, remove-rule, add-range, add-network, open-network, close-network: networks, and the rule or range as value. A
-//     network that is closed allows only the rules that follow.
+//     network that is closed allows only the rules that follow. A rule with a pattern also has among.
 //   - add-delegation: tags, networks, expires, and the value remove-only.
 //   - set-format, set-quorum, set-m, set-lease, set-suffix, set-quarantine, cancel-change: value.
 //   - remove-device, release-device, remove-delegation, add-voucher, remove-voucher, add-hub, remove-hub, add-admin,
@@ -42,6 +42,8 @@ type Action struct {
 	Expires  time.Time      `json:"expires,omitzero"`
 	Gateway  wire.Key       `json:"gateway,omitzero"`
 	Replaces wire.Key       `json:"replaces,omitzero"`
+	// Among holds the only networks that a rule's pattern stands for.
+	Among []string `json:"among,omitempty"`
 	// NotAsWritten is why it had no effect, or another.
 	NotAsWritten wire.Refusal `json:"not_as_written,omitempty"`
 }
@@ -144,6 +146,10 @@ func (l *lister) network(e roster.NetworkEdit) {
 		}
 		l.add(a)
 	}
+	putRule := func(kind string, rule roster.Rule) {
+		put(kind, policy.FormatLogged(l.r, rule))
+		l.all[len(l.all)-1].Among = rule.Among
+	}
 	before, allowed := len(l.all), e.Allow
 	if e.Range.IsValid() {
 		put("add-range", e.Range.String())
@@ -158,10 +164,10 @@ func (l *lister) network(e roster.NetworkEdit) {
 		put("close-network", "")
 	}
 	for _, rule := range e.Revoke {
-		put("remove-rule", policy.FormatRule(l.r, rule))
+		putRule("remove-rule", rule)
 	}
 	for _, rule := range allowed {
-		put("add-rule", policy.FormatRule(l.r, rule))
+		putRule("add-rule", rule)
 	}
 	if len(l.all) == before {
 		put("add-network", "")

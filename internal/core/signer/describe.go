@@ -58,7 +58,7 @@ func DescribeNote(r *roster.Roster, note roster.Note) []Line {
 	if reflect.ValueOf(note.Part).IsZero() {
 		return []Line{{Text: verdict + ": a part that is not recorded"}}
 	}
-	lines := Lines(r, &note.Part)
+	lines := describe(describer{r: r, admins: r.Authority(), logged: true}, &note.Part)
 	for i := range lines {
 		lines[i].Text = verdict + ": " + lines[i].Text
 	}
@@ -80,10 +80,13 @@ func (i Item) Hash() wire.Hash { return i.id }
 // Lines says everything that c does, a line for each part, with the key behind each name.
 // It takes the names of keys from r, which may be from before or after c.
 // Names come from the proposer, so escape the lines before showing them.
-func Lines(r *roster.Roster, c *roster.Change) []Line { return describe(r, r.Authority(), c) }
+func Lines(r *roster.Roster, c *roster.Change) []Line {
+	return describe(describer{r: r, admins: r.Authority()}, c)
+}
 
-func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Line {
-	d := describer{r: r, admins: admins, added: map[wire.Key]string{}}
+func describe(d describer, c *roster.Change) []Line {
+	r := d.r
+	d.added = map[wire.Key]string{}
 	for _, m := range c.Add {
 		d.added[m.Key] = m.Name
 	}
@@ -164,6 +167,8 @@ type describer struct {
 	r      *roster.Roster
 	admins *roster.Authority
 	added  map[wire.Key]string
+	// logged is set for a change in the history, whose lines must not depend on the networks that r has.
+	logged bool
 	lines  []Line
 	// named holds the keys that the next line names.
 	named []wire.Key
@@ -210,6 +215,9 @@ func (d *describer) rule(rule roster.Rule) string {
 		}
 	}
 	text := policy.FormatRule(d.r, rule)
+	if d.logged && rule.Pattern != "" {
+		text = fmt.Sprintf("%s, where %s is only %s", policy.FormatLogged(d.r, rule), rule.Pattern, strings.Join(rule.Among, ", "))
+	}
 	for _, key := range []wire.Key{rule.From.Device, rule.To.Device} {
 		if gone, ok := d.r.RemovedDevice(key); ok && gone.Name != "" { // the line's keys tell it from a namesake
 			text = strings.ReplaceAll(text, "device:"+key.Short(), "device:"+gone.Name)

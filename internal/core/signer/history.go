@@ -31,7 +31,7 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 		if e.Header.Position == 0 { // a log starts in its format, and switches nothing
 			shown.Format = 0
 		}
-		deeds = append(deeds, Deed{ID: ID(c), Change: *c, Lines: describe(r, judges, &shown)})
+		deeds = append(deeds, Deed{ID: ID(c), Change: *c, Lines: describe(describer{r: r, admins: judges, logged: true}, &shown)})
 		retired = append(retired, c.DropAdmins...)
 	}
 	for _, note := range body.Notes {
