@@ -305,7 +305,7 @@ func TestThePageLeadsToWhatIsUrgentAndExplainsItsDeadEnds(t *testing.T) {
 		t.Error(late.Text())
 	}
 
-	d.change("edit", "clinic3-3", "--owner", "Ann Lee")
+	d.change("edit", "clinic1-2", "--owner", "Ann Lee")
 	d.Sign("admin1", atOffice, "remove", "clinic3-1")
 	d.Run(atOffice, "report", "clinic3-2")
 	p.See("Remove clinic3-1", "Remove clinic3-2")
@@ -316,8 +316,8 @@ func TestThePageLeadsToWhatIsUrgentAndExplainsItsDeadEnds(t *testing.T) {
 		t.Errorf("the shortcut leads to %q", focused)
 	}
 	p.Type("Name, owner, site or tag", "ann lee")
-	p.Click("clinic3-3")
-	p.See("Remove clinic3-3")
+	p.Click("clinic1-2")
+	p.See("Remove clinic1-2")
 	p.evaluate(`while (document.querySelector(".cards > [inert]")) await new Promise((resolve) => setTimeout(resolve, 20));
 		new MutationObserver(() => (window.rested = true)).observe(document.querySelector(".cards"), {attributeFilter: ["inert"], subtree: true})`)
 	p.Type("Why (optional)", "left on")
@@ -326,10 +326,10 @@ func TestThePageLeadsToWhatIsUrgentAndExplainsItsDeadEnds(t *testing.T) {
 	}
 	p.evaluate(`document.querySelector("[placeholder^=Why]").value += " a bus"; document.querySelector(".cards button.bad").click()`)
 	p.See("You approved it.", "left on a bus")
-	d.change("remove", "clinic3-3")
+	d.change("remove", "clinic1-2")
 	d.Settle()
 	p.open(p.url)
-	p.See("clinic3-3 is removed", "owner: Ann Lee")
+	p.See("clinic1-2 is removed", "owner: Ann Lee")
 
 	d.change("admin", "remove", "admin4")
 	p.See("The admins have retired your key")

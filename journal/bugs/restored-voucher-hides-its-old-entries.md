@@ -8,6 +8,6 @@
 
 **Fix.** `log` gives each run of entries that is held, and names the gaps. `access --at` answers for times before the last entry of the first run, and otherwise names the gap.
 
-**Cost.** None. Times after the gap still have no answer, since no roster is stored from which to replay them, and `export --history` still needs every entry.
+**Cost.** None. Times after the gap were [mended later](access-has-no-answer-after-a-gap.md), and `export --history` still needs every entry.
 
 **Test.** `TestAVoucherGivesTheEntriesThatItKeptBeforeAGap` in `internal/device/daemon`, and `TestAHistoryWithAGapAnswersOnlyForTimesBeforeIt` in `internal/core/access`.

@@ -51,6 +51,12 @@ func During(e Evidence, q Question, from, until time.Time) (Answer, error) {
 	s := &sweep{dates: d, service: q.Service, find: find, period: period, lease: longestLease(e.History, d, period.from, last), totals: map[source]*total{}}
 	s.first = d.surelyBy(period.from - s.lease)
 	r, next := roster.Empty(), 0
+	if from := e.History.From; s.first < from {
+		return a, fmt.Errorf("%w: this device lacks some entries, and after those it can answer only for times from %s; ask another voucher, or use an exported history",
+			ErrPastAGap, (d.entries[from].until + s.lease).time().Format(time.RFC3339))
+	} else if from > 0 {
+		r, next = e.History.Base, from+1
+	}
 	for p := s.first; p <= last; p, next = p+1, p+1 {
 		if p == len(d.entries)-1 {
 			r = newest.Roster

@@ -2,11 +2,13 @@ package access_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"qmesh/internal/core/access"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
 
@@ -67,6 +69,28 @@ func TestAHistoryWithAGapAnswersOnlyForTimesBeforeIt(t *testing.T) {
 	}
 	if _, err := access.During(e, q, w.now, w.now); !errors.Is(err, access.ErrPastAGap) {
 		t.Errorf("after the gap: %v", err)
+	}
+}
+
+func TestAHistoryThatResumesAfterAGapAnswersAsTheWholeOneDoes(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	w.now = w.now.Add(time.Hour)
+	w.log(w.proposed(roster.Change{Suffix: "one.internal"}))
+	base, resumedAt := w.ledger.Export(false).Checkpoint, w.now
+	w.now = w.now.Add(3 * lease)
+	w.moveLaptop()
+	w.now = w.now.Add(3 * lease)
+	w.log(w.proposed(roster.Change{Suffix: "two.internal"}))
+	b, e := w.ledger.Export(true), w.evidence(true)
+	b.Past = b.Past[base.Head.Entry.Header.Position:]
+	var err error
+	e.History, err = chain.OpenResumed(base, b, w.org.Scope.Scheme)
+	w.need(err)
+	for at := resumedAt.Add(lease / 4); at.Before(w.now); at = at.Add(lease / 2) {
+		a, err := access.During(e, access.Question{Target: "records"}, at, at)
+		if inDoubt := at.Sub(resumedAt) < lease; inDoubt != errors.Is(err, access.ErrPastAGap) || !inDoubt && !reflect.DeepEqual(a.Devices, w.ask("records", at).Devices) {
+			t.Errorf("%v after the gap: %+v, %v", at.Sub(resumedAt), a, err)
+		}
 	}
 }
 

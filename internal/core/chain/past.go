@@ -19,6 +19,9 @@ type History struct {
 	Ledger *Ledger
 	// Entries begins with genesis. It ends with the head, unless OpenBeginning made it.
 	Entries []PastEntry
+	// Base is the membership after the entry at From, if OpenResumed made it. The earlier Entries are then empty.
+	Base *roster.Roster
+	From int
 	// Mandates holds what each authority entry installed.
 	Mandates map[Ref]*Mandate
 	// Accepted is zero unless one of the head's vouchers has signed it.
@@ -38,7 +41,7 @@ func OpenHistory(b Bundle, scheme wire.Scheme) (*History, error) {
 	if b.Checkpoint == nil || b.Checkpoint.Head == nil || uint64(len(b.Past)) != b.Checkpoint.Head.Entry.Header.Position {
 		return nil, fmt.Errorf("%w: this is not a whole history; write one with 'qmesh export --history' on a voucher", wire.ErrTruncated)
 	}
-	return openHistory(b, append(slices.Clip(b.Past), *b.Checkpoint.Head), scheme)
+	return openHistory(b, 0, append(slices.Clip(b.Past), *b.Checkpoint.Head), scheme)
 }
 
 // OpenBeginning is OpenHistory for a device's own entries before a gap. Nothing ties those to the head, so it suits no file.
@@ -46,14 +49,35 @@ func OpenBeginning(b Bundle, scheme wire.Scheme) (*History, error) {
 	if b.Checkpoint == nil || b.Checkpoint.Head == nil || len(b.Past) == 0 {
 		return nil, fmt.Errorf("%w: the log's first entry is missing", wire.ErrTruncated)
 	}
-	return openHistory(b, b.Past, scheme)
+	return openHistory(b, 0, b.Past, scheme)
+}
+
+// OpenResumed is OpenHistory for the entries after a gap. Base is a checkpoint of the first of them.
+func OpenResumed(base *Checkpoint, b Bundle, scheme wire.Scheme) (*History, error) {
+	if base == nil || base.Head == nil || b.Checkpoint == nil || b.Checkpoint.Head == nil {
+		return nil, fmt.Errorf("%w: a checkpoint is missing", wire.ErrTruncated)
+	}
+	first, records := &base.Head.Entry.Header, append(slices.Clip(b.Past), *b.Checkpoint.Head)
+	if records[0].Entry.Header.Hash() != first.Hash() {
+		return nil, fmt.Errorf("%w: the entries do not begin with entry %d", wire.ErrTruncated, first.Position)
+	}
+	from := int(first.Position)
+	h, err := openHistory(b, from, append(make([]Record, from), records...), scheme)
+	if err == nil {
+		h.From = from
+		h.Base, err = base.Roster()
+	}
+	return h, err
 }
 
 // Whole reports whether Entries goes on to the head.
 func (h *History) Whole() bool { return uint64(len(h.Entries)) > h.Ledger.Head().Header.Position }
 
-func openHistory(b Bundle, records []Record, scheme wire.Scheme) (*History, error) {
-	id := records[0].Entry.Header.Hash()
+func openHistory(b Bundle, from int, records []Record, scheme wire.Scheme) (*History, error) {
+	id := b.Log
+	if from == 0 {
+		id = records[0].Entry.Header.Hash()
+	}
 	if b.Log != (wire.Hash{}) && b.Log != id {
 		return nil, fmt.Errorf("%w: this starts log %s, not %s", wire.ErrForeign, id.Short(), b.Log.Short())
 	}
@@ -76,7 +100,7 @@ func openHistory(b Bundle, records []Record, scheme wire.Scheme) (*History, erro
 		return err
 	})
 	const share = 64
-	for start := 0; start < len(records); start += share {
+	for start := from; start < len(records); start += share {
 		workers.Go(func() error {
 			return h.read(records, start, min(start+share, len(records)), wire.Scope{Log: id, Scheme: scheme})
 		})

@@ -131,6 +131,8 @@ const (
 	History What = "history"
 	// Beginning is History as far as its first gap, for chain.OpenBeginning. No other device takes it.
 	Beginning What = "beginning"
+	// Resumed is History after its last gap, for chain.OpenResumed: a pair of bundles, of which the first has the base.
+	Resumed What = "resumed"
 	// Notes is what the device has noted beside the log, for account.Import. No other device takes it.
 	Notes What = "notes"
 )

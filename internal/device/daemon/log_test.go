@@ -4,14 +4,17 @@ import (
 	"errors"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/access"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
 )
 
 // historian opens a voucher that holds a log of 100 entries.
@@ -81,6 +84,18 @@ func TestAVoucherGivesTheEntriesThatItKeptBeforeAGap(t *testing.T) {
 	}
 	if h, err := chain.OpenBeginning(b, nil); err != nil || len(h.Entries) != 8 || h.Whole() {
 		t.Errorf("its beginning does not open: %v", err)
+	}
+
+	d.keepBase(d.keepBase(0))
+	if _, err := d.Import(t.Context(), chain.Bundle{Log: org.Scope.Log, Records: []chain.Record{org.Append(org.Remove("clinic-1-device-1"))}}.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	question, later := access.Question{Target: name}, time.Now().Add(30*24*time.Hour)
+	if a, err := audit.AccessAtVoucher(t.Context(), d, question, audit.Period{From: later, Until: later}); err != nil || a.Position != org.Head.Header.Position {
+		t.Errorf("long after the gap: %+v, %v", a, err)
+	}
+	if _, err := audit.AccessAtVoucher(t.Context(), d, question, audit.Period{From: time.Now(), Until: time.Now()}); !errors.Is(err, access.ErrPastAGap) {
+		t.Errorf("within a lease of the gap: %v", err)
 	}
 }
 

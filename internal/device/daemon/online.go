@@ -56,6 +56,7 @@ func (d *Daemon) goOnline() error {
 	d.receiveUsers()
 	go d.attend()
 	go d.watchFleet()
+	go d.watchForAGap()
 	go d.canvass.Run(d.done)
 	go d.checkIn()
 	d.lookout.running.Go(d.lookout.run)

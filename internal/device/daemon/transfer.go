@@ -49,6 +49,9 @@ func (d *Daemon) export(what api.What) ([]byte, error) {
 	if what == api.Beginning {
 		return d.beginning()
 	}
+	if what == api.Resumed {
+		return d.resumed()
+	}
 	if what == api.Present {
 		return access.Snapshot(d.id.Invitation.Log, d.View(), d.cfg.Clock.Now()), nil
 	}
@@ -93,10 +96,8 @@ func (d *Daemon) acceptanceTimes(history chain.Bundle) []int64 {
 	return times
 }
 
-// beginning reads the entries before the first gap, beside the replica.
-func (d *Daemon) beginning() ([]byte, error) {
-	var b chain.Bundle
-	archive, err := ask(d, func(r *replica.Replica, _ clock.Time) (*chain.Archive, error) {
+func (d *Daemon) headAndArchive() (b chain.Bundle, archive *chain.Archive, err error) {
+	archive, err = ask(d, func(r *replica.Replica, _ clock.Time) (*chain.Archive, error) {
 		l := r.Ledger()
 		if l.Empty() {
 			return nil, errNotAdmitted
@@ -104,11 +105,17 @@ func (d *Daemon) beginning() ([]byte, error) {
 		b = l.ForAnyDevice(l.Export(false))
 		return l.Archive(d.db), nil
 	})
+	return b, archive, err
+}
+
+// beginning reads the entries before the first gap, beside the replica.
+func (d *Daemon) beginning() ([]byte, error) {
+	b, archive, err := d.headAndArchive()
 	if err != nil {
 		return nil, err
 	}
 	if b.Past = slices.Collect(recordsFrom(archive, 0)); len(b.Past) < 2 {
-		return nil, fmt.Errorf("%w: this device lacks the first entries", replica.ErrPartial)
+		return nil, fmt.Errorf("%w: this device does not hold the log's older entries; for a past time, ask at a voucher that has finished fetching them", replica.ErrPartial)
 	}
 	return b.Encode(), archive.Err()
 }

@@ -85,30 +85,54 @@ func AccessNow(ctx context.Context, d Device, q access.Question, askVoucher stri
 
 // AccessAtVoucher answers by a voucher's history and notes. The voucher checked each signature when it took it in.
 func AccessAtVoucher(ctx context.Context, d Device, q access.Question, p Period) (access.Answer, error) {
-	open := chain.OpenHistory
-	data, err := d.Export(ctx, api.History)
-	if errors.Is(err, replica.ErrPartial) {
-		if beginning, failure := d.Export(ctx, api.Beginning); failure == nil {
-			data, open, err = beginning, chain.OpenBeginning, nil
-		} else {
-			err = fmt.Errorf("%w: this device does not hold the log's older entries; for a past time, ask at a voucher that has finished fetching them", replica.ErrPartial)
+	answer := func(what api.What, open func(data []byte) (*chain.History, error)) (access.Answer, error) {
+		data, err := d.Export(ctx, what)
+		if err != nil {
+			return access.Answer{}, err
 		}
+		e := access.Evidence{Now: time.Now()}
+		if e.Notes, err = Notes(ctx, d); err != nil {
+			return access.Answer{}, err
+		}
+		if e.History, err = open(data); err != nil {
+			return access.Answer{}, err
+		}
+		return access.During(e, q, p.From, p.Until)
 	}
-	if err != nil {
-		return access.Answer{}, err
+	a, err := answer(api.History, opening(chain.OpenHistory))
+	if !errors.Is(err, replica.ErrPartial) {
+		return a, err
 	}
-	b, err := DecodeHistory(data)
-	if err != nil {
-		return access.Answer{}, err
+	a, before := answer(api.Beginning, opening(chain.OpenBeginning))
+	if !errors.Is(before, replica.ErrPartial) {
+		return a, before
 	}
-	e := access.Evidence{Now: time.Now()}
-	if e.Notes, err = Notes(ctx, d); err != nil {
-		return access.Answer{}, err
+	resumed := false
+	a, after := answer(api.Resumed, func(data []byte) (*chain.History, error) { resumed = true; return openResumed(data) })
+	if resumed {
+		return a, after
 	}
-	if e.History, err = open(b, trusting); err != nil {
-		return access.Answer{}, err
+	return a, before
+}
+
+func opening(open func(chain.Bundle, wire.Scheme) (*chain.History, error)) func([]byte) (*chain.History, error) {
+	return func(data []byte) (*chain.History, error) {
+		b, err := DecodeHistory(data)
+		if err != nil {
+			return nil, err
+		}
+		return open(b, trusting)
 	}
-	return access.During(e, q, p.From, p.Until)
+}
+
+func openResumed(data []byte) (*chain.History, error) {
+	pair, err := wire.DecodeVouched[[2][]byte](data)
+	base, errBase := chain.DecodeBundle(pair[0])
+	rest, errRest := chain.DecodeBundle(pair[1])
+	if err = cmp.Or(err, errBase, errRest); err != nil {
+		return nil, err
+	}
+	return chain.OpenResumed(base.Checkpoint, rest, trusting)
 }
 
 // AccessByExport verifies an exported history, and answers by that. It must be of some log, unless that is zero.

@@ -44,7 +44,7 @@ var clinics = sync.OnceValue(func() *chaintest.Org {
 
 func (c *coop) Export(_ context.Context, what api.What) ([]byte, error) {
 	if c.laptop.Load() && what != api.Present {
-		return nil, fmt.Errorf("%w: it has entry 9", replica.ErrPartial)
+		return nil, fmt.Errorf("%w: ask at a voucher", replica.ErrPartial)
 	}
 	switch org := clinics(); what {
 	case api.Present:
