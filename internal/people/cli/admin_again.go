@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/outcome"
 )
 
@@ -15,9 +16,10 @@ import (
 func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (roster.Change, error)) error {
 	var item signer.Item
 	c, err := build(s.view.Roster())
+	var requests api.Requests
 	if s.delegated() { // who is told to run a command again until it is accepted
-		requests, err := s.svc.Requests(ctx)
-		if err != nil {
+		var err error
+		if requests, err = s.svc.Requests(ctx); err != nil {
 			return err
 		}
 		if logged, done := s.view.Logged(c, requests.Open, requests.Taken); done {
@@ -35,7 +37,14 @@ func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (
 	stderr := s.Stderr
 	s.Stderr = io.Discard // build has given its warnings
 	c, repeated := s.view.Repeated(build)
-	if s.Stderr = stderr; repeated {
+	correction, corrects := s.view.Correction(build, requests.Open)
+	if s.Stderr = stderr; corrects {
+		if err := s.checkDelegated(correction); err != nil {
+			return err
+		}
+		return s.publish(ctx, correction)
+	}
+	if repeated {
 		if item, err := s.check(ctx, signer.Proposal{Change: c}); err == nil && item.Stage != "" {
 			return s.publish(ctx, item)
 		}

@@ -58,8 +58,8 @@ its id. A device keeps its address. Networks that are new are created.`,
 			c.Edit = append(c.Edit, edit)
 		}
 		return c, cmp.Or(
-			takesAway(s, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
-			takesAway(s, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }))
+			takesAway(s, r, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
+			takesAway(s, r, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }))
 	})
 	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")
@@ -80,12 +80,12 @@ func asLogged(names []string) []string {
 
 // takesAway refuses to take from some members what none of them has. The log would
 // record the revocation and do nothing, and whatever was meant would stay. One that only waits may be asked for again.
-func takesAway[T comparable](s *sitting, keys []wire.Key, kind string, taken []T, held func(*roster.Member) []T) error {
+func takesAway[T comparable](s *sitting, r *roster.Roster, keys []wire.Key, kind string, taken []T, held func(*roster.Member) []T) error {
 	for _, thing := range taken {
 		holds := func(r *roster.Roster) bool {
 			return slices.ContainsFunc(keys, func(key wire.Key) bool { m, ok := r.Member(key); return ok && slices.Contains(held(m), thing) })
 		}
-		if !holds(s.view.Roster()) && !holds(s.ledger.Roster()) {
+		if !holds(r) && !holds(s.ledger.Roster()) {
 			return withNext(fmt.Errorf("%w: no device that you named has the %s %.70q", roster.ErrInvalid, kind, fmt.Sprint(thing)), "see 'qmesh devices'")
 		}
 	}
@@ -188,7 +188,7 @@ func (s *sitting) retirement(r *roster.Roster, m *roster.Member, routes []netip.
 	key, standsBy := r.StandsBySince(s.ledger.Roster(), m)
 	gateway, _ := r.Place(key)
 	unknown := lists.Filter(routes, func(hosts netip.Prefix) bool { return !r.Guards(roster.Route{Gateway: m.Key, Hosts: hosts}) })
-	err := takesAway(s, []wire.Key{m.Key}, "route", unknown, func(m *roster.Member) []netip.Prefix { return slices.Concat(m.Routes, gateway.Routes) })
+	err := takesAway(s, r, []wire.Key{m.Key}, "route", unknown, func(m *roster.Member) []netip.Prefix { return slices.Concat(m.Routes, gateway.Routes) })
 	if !standsBy {
 		return nil, err
 	}

@@ -165,6 +165,9 @@ func (f *followUp) look(ctx context.Context, s *sitting) error {
 	if err := f.judge(ctx, s); err != nil {
 		return err
 	}
+	if s.askAgain(ctx, f.report) {
+		return f.judge(ctx, s)
+	}
 	confirmed := outcome.Confirm(ctx, s.svc, f.report)
 	if len(confirmed) == 0 {
 		return nil

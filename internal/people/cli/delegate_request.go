@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/audit"
 	"qmesh/internal/people/outcome"
 )
 
@@ -120,7 +121,9 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 			return err
 		}
 		requests, err := s.svc.Requests(ctx)
-		if err != nil {
+		if audit.DaemonAway(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(requests.Open, func(o delegation.Request) bool { return o.Tally.Change == id })
@@ -142,6 +145,20 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 		return s.tellLogged(ctx, id, r.Change.Base)
 	}
 	return unansweredError{s.whyNotLogged(r, open)}
+}
+
+// askAgain hands the daemon each of the sitting's requests that it no longer holds, and reports whether it took any. A restart
+// loses a request that is still open elsewhere, so only the daemon's refusal, or the request's age, shows that one has ended.
+func (s *sitting) askAgain(ctx context.Context, r outcome.Report) (taken bool) {
+	for i, c := range r.Changes {
+		request := &s.subjects[i].Change
+		if c.Here != outcome.Dropped || !s.delegated() || request.Warrant == nil || time.Since(time.UnixMilli(request.Made)) > roster.RequestLifetime {
+			continue
+		}
+		err := s.svc.Request(ctx, delegation.Request{Change: request, Tally: chain.Tally{Change: c.Hash}})
+		taken = taken || err == nil || audit.DaemonAway(err)
+	}
+	return taken
 }
 
 // An unansweredError says that a delegate's request is not in the log, so that --wait may go on waiting for it.
