@@ -78,6 +78,7 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	gateway.Up()
 
 	change("rules", "add", "clinic", "192.168.2.9 -> 192.168.1.9 udp/7 until 2099-01-01T00:00Z", "192.168.2.9 -> 192.168.1.9 tcp/23 from 2099-01-01T00:00Z")
+	change("rules", "add", "clinic", "192.168.1.9 -> 192.168.2.9 tcp") // whose answers the connection must not pass for
 	change("rules", "remove", "clinic", rule)
 	if err := rig.RoundTrip(open, 100, 5*time.Second); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("with its rule withdrawn, the connection got %v", err)
@@ -95,6 +96,50 @@ func TestAGatewayCarriesNobodyIntoItsSubnetWithoutARule(t *testing.T) {
 	time.Sleep(time.Until(end.Add(5 * time.Second)))
 	rig.MustNotEcho(t, pc, "udp", other)
 	rig.MustEcho(t, pc, "udp", allowed, 100)
+}
+
+// The office's gateway is another machine. This one routes the imaging LAN, and has a third LAN that is a bridge of veths.
+func TestAGatewayCarriesOnlyWhatARuleAllowsBetweenItsLANsAndAnotherGateways(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	const atBox, atScanner = "192.168.1.9:7", "192.168.2.9:7"
+	m, imaging := ns.NewMesh(t, 1), ns.NewSwitch(t)
+	second := m.Join("second", "clinic")
+	box, office := routedBox(t, m.Gateway, "box")
+	second.Plug(office, "192.168.1.2/24").Plug(imaging, "192.168.2.1/24").Shell(`echo 1 >/proc/sys/net/ipv4/ip_forward
+		ip link add annex type bridge; ip addr add 192.168.3.1/24 dev annex; ip link set annex up`)
+	scanner, visitor := ns.NewHost(t, "scanner").Plug(imaging, "192.168.2.9/24"), attach(t, second.Host, "annex", "visitor", "192.168.3.9", "192.168.3.1")
+	scanner.Shell("ip route add default via 192.168.2.1")
+	box.Shell("ip route add 192.168.2.0/24 via 192.168.1.2")
+	box.Echo(atBox)
+	scanner.Echo(atScanner)
+	second.Shell("nft 'table ip tracks { chain c { type filter hook forward priority 0; ct state new counter; }; }'")
+	rig.MustEcho(t, scanner, "udp", atBox, 100)
+	early, err := visitor.Dial("tcp", atScanner, 5*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer early.Close()
+	change := func(args ...string) {
+		m.Change(args...)
+		second.Status() // which waits for the guards
+	}
+
+	change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(second, "proofs")
+	change("route", "add", "second", "192.168.2.0/24")
+	rig.MustNotEcho(t, scanner, "udp", atBox)
+	rig.MustNotEcho(t, box, "udp", atScanner)
+	if rig.RoundTrip(early, 100, time.Second) == nil {
+		t.Error("a connection that a stranger had opened goes on")
+	}
+	second.Shell("nft 'table ip nat { chain post { type nat hook postrouting priority 100; ip saddr 192.168.3.9 masquerade; }; }'")
+	rig.MustEcho(t, visitor, "udp", atScanner, 100) // as a container does
+
+	change("rules", "add", "clinic", "192.168.1.9 -> 192.168.2.9 tcp/7", "192.168.2.9 -> 192.168.1.9 udp/7")
+	rig.MustEcho(t, box, "tcp", atScanner, 100)
+	rig.MustEcho(t, scanner, "udp", atBox, 100)
+	rig.MustNotEcho(t, scanner, "tcp", atBox)
 }
 
 func TestAGatewayThatHasLostTrackOfAConnectionStillCarriesItsAnswers(t *testing.T) {

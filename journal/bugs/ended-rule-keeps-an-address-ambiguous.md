@@ -1,8 +1,8 @@
-# A rule that has ended keeps a plain address ambiguous
-
-This is still open, and no fix was tried.
+# A rule that had ended kept a plain address ambiguous
 
 - **Found by** a tester (a model) of clients and connectors.
-- **How it shows.** A vendor's time at one clinic's 192.168.1.50 has ended. When it gets time at another's, that address is refused as ambiguous. The prompt warns of it, and removing the old rule mends it.
-- **Cause,** by reading. `policy.Touches` counts every rule, since a layout follows only the log.
-- **What a fix needs.** The layout could leave out the rules whose end the device has seen. An address would then start to lead to another clinic by the clock alone, with no prompt. So the prompts must learn the date too, and announce that when the later rule is signed.
+- **How it showed.** A vendor's time at one clinic's 192.168.1.50 had ended. When it got time at another's, that address was refused as ambiguous.
+- **Cause.** `policy.Touches` counts every rule, and a layout followed only the log.
+- **Fix.** A layout also follows the ends that its device has seen pass. A subnet whose rules have all ended stays guarded, and gives way to one with a rule that lasts.
+- **Cost.** An address can start to lead to another clinic by the clock alone. The prompt for the later rule has no date, and says that the address "goes to whichever is left once the others are not allowed". A rule that has yet to start still counts, and so does any at a device of release 9ee9c0cb.
+- **Test.** `TestARuleThatHasEndedLeavesAPlainAddressToTheOneThatLasts` in `core/policy`.

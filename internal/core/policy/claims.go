@@ -91,13 +91,13 @@ func (l *Layout) Before(s Since) bool { return l.Self == s.Device && l.position 
 
 // next returns the layout for a view, whose log may be older than the memory.
 func (l *Layout) next(v *view.View) *Layout {
-	if v.Position >= l.position && l.holdsFor(v.Roster, v.Self) {
+	if v.Position >= l.position && l.ended == lastEnded(v) && l.holdsFor(v.Roster, v.Self) {
 		same := *l
 		same.Roster, same.position = v.Roster, v.Position
 		return same.shareWithPhones()
 	}
 	last, memory := l, l.Memory
-	l = memory.Layout(v.Roster, v.Self)
+	l = memory.layoutAt(v.Roster, v.Self, lastEnded(v))
 	l.recall(last)
 	l.Memory.Suffixes = keepSuffixes(memory.Suffixes, v.Roster)
 	l.position, l.Memory.Since = v.Position, memory.Since

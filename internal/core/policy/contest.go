@@ -21,14 +21,17 @@ type contest struct {
 	claims bart.Table[[]Claim]
 	// open holds those that have a gateway, and that the rules connect with the device.
 	open map[Claim]bool
+	// spent holds those of other networks whose rules have all ended. They give way to any other.
+	spent map[Claim]bool
 }
 
 func (o outlook) contest(all []Claim) *contest {
-	t := &contest{home: o.me.Networks[0], open: map[Claim]bool{}}
+	t := &contest{home: o.me.Networks[0], open: map[Claim]bool{}, spent: map[Claim]bool{}}
 	for _, c := range all {
 		allowed := o.touches(c.End)
 		if allowed || c.Member.Shares(o.me) {
 			t.open[c] = allowed && !c.Vacant
+			t.spent[c] = !c.Member.Shares(o.me) && c.Member != o.principal && o.spent(c.End)
 			alike, _ := t.claims.Get(c.Hosts)
 			t.claims.Insert(c.Hosts, append(alike, c))
 		}
@@ -72,7 +75,7 @@ func overlapping[V any](t *bart.Table[V], subnet netip.Prefix) iter.Seq[netip.Pr
 
 func (t *contest) shadowed(c Claim) bool {
 	for rival := range t.overlapping(c.Hosts) {
-		outranked := c.Member.In(t.home) && !rival.Member.In(t.home)
+		outranked := c.Member.In(t.home) && !rival.Member.In(t.home) || t.outlasts(c, rival)
 		// Two in one network are one gateway's, or a vacancy and the route that the admins put in its place.
 		sameClinic := c.Member.Shares(rival.Member)
 		if !outranked && (!sameClinic || c.Vacant && !rival.Vacant) {
@@ -81,6 +84,8 @@ func (t *contest) shadowed(c Claim) bool {
 	}
 	return false
 }
+
+func (t *contest) outlasts(c, rival Claim) bool { return t.spent[rival] && t.open[c] && !t.spent[c] }
 
 // ambiguous reports whether several claims hold an address, and none wins.
 func (t *contest) ambiguous(address netip.Addr) bool { return t.meaning(single(address)).ambiguous() }

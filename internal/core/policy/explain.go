@@ -92,7 +92,7 @@ func (e *Explanation) locate(v *view.View, name, other string) (end End, refusal
 	layout := e.own
 	if other != "" {
 		if far, refusal := e.locate(v, other, ""); refusal == "" {
-			layout = e.own.Memory.Layout(v.Roster, far.Member.Key)
+			layout = e.own.Memory.layoutAt(v.Roster, far.Member.Key, lastEnded(v))
 		}
 	}
 	if end, _, ok := layout.Locate(address); ok {

@@ -87,11 +87,12 @@ func (g *Gate) Layout(v *view.View) *Layout { return g.Begin(v, clock.Time{}).la
 func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.layout.Roster != v.Roster {
-		if g.layout.Roster != nil {
-			g.table.followPromotions(g.layout.Roster, v.Roster)
+	if last := g.layout; last.Roster != v.Roster || last.ended != lastEnded(v) {
+		g.layout = last.next(v)
+		if last.Roster != nil {
+			g.table.followPromotions(last.Roster, v.Roster)
+			g.table.followPhones(last, g.layout)
 		}
-		g.layout = g.layout.next(v)
 		g.generation++
 	}
 	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation, leaders: g.leaders, astray: g.astray, ownStack: g.ownStack}

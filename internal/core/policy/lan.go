@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go4.org/netipx"
+
 	"qmesh/internal/base/clock"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -36,7 +38,7 @@ func narrows(part, whole netip.Prefix) bool {
 	return part.Overlaps(whole) && part.Bits() > whole.Bits()
 }
 
-// A Crossing is a rule between two machines behind one gateway. Their packets enter no tunnel, so the guards apply it, and not the gate.
+// A Crossing is a rule between two machines on one gateway's LANs. Their packets enter no tunnel, so the guards apply it, and not the gate.
 type Crossing struct {
 	From  netip.Prefix       `json:"from"`
 	To    netip.Prefix       `json:"to"`
@@ -46,15 +48,48 @@ type Crossing struct {
 	Until time.Time `json:"-"`
 }
 
-// crossingRules returns those of some rules for the subnets that this device routes or stands by for.
-func (l *Layout) crossingRules(wanted func(*roster.Rule) bool) (rules []*roster.Rule) {
-	gateway, ok := l.Roster.Member(l.Principal)
-	if !ok || len(gateway.Routes) == 0 {
+// A span is some hosts behind one gateway.
+type span struct {
+	gateway *roster.Member
+	hosts   []netip.Prefix
+}
+
+// within returns the part of a span that a rule's subnet names. The same rule may mean other hosts behind another gateway.
+func (s span) within(subnet netip.Prefix) []netip.Prefix {
+	var b netipx.IPSetBuilder
+	for _, hosts := range s.hosts {
+		if narrows(subnet, hosts) {
+			return []netip.Prefix{subnet}
+		} else if subnet.Overlaps(hosts) {
+			b.AddPrefix(hosts)
+		}
+	}
+	part, _ := b.IPSet() // all are valid
+	return part.Prefixes()
+}
+
+// own returns the subnets that this device routes or stands by for.
+func (l *Layout) own() span {
+	if gateway, ok := l.Roster.Member(l.Principal); ok {
+		return span{gateway, gateway.Routes}
+	}
+	return span{}
+}
+
+// crossingRules returns those of some rules that lead from one span to another, narrowed to their hosts.
+func (l *Layout) crossingRules(from, to span, wanted func(*roster.Rule) bool) (rules []*roster.Rule) {
+	if len(from.hosts) == 0 || len(to.hosts) == 0 {
 		return nil
 	}
-	anyHost := End{gateway, netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
-	eachGrant(l.Roster, anyHost, anyHost, wanted, func(g Grant) bool {
-		rules = append(rules, new(g.rule(l.Roster)))
+	anyHost := netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+	eachGrant(l.Roster, End{from.gateway, anyHost}, End{to.gateway, anyHost}, wanted, func(g Grant) bool {
+		rule := g.rule(l.Roster)
+		sources, targets := from.within(rule.From.Subnet), to.within(rule.To.Subnet)
+		for _, rule.From.Subnet = range sources {
+			for _, rule.To.Subnet = range targets {
+				rules = append(rules, new(rule))
+			}
+		}
 		return true
 	})
 	return rules
@@ -66,20 +101,26 @@ func crossingOf(rule *roster.Rule) Crossing {
 
 // Crossings returns those with no start and no end.
 func (l *Layout) Crossings() (all []Crossing) {
-	for _, rule := range l.crossingRules(func(rule *roster.Rule) bool { return !rule.Timed() }) {
+	for _, rule := range l.crossingRules(l.own(), l.own(), func(rule *roster.Rule) bool { return !rule.Timed() }) {
 		all = append(all, crossingOf(rule))
 	}
 	return all
 }
 
-// TimedCrossings returns the others that are in force, and whether the clock alone could change that.
-func (l *Layout) TimedCrossings(v *view.View, now clock.Time) (inForce []Crossing, changing bool) {
+// TimedCrossings returns the others that are in force, and whether the clock alone could change that. It adds all
+// those with some other gateways' subnets that are proved to be on this machine's links, which last only as long as those proofs.
+func (l *Layout) TimedCrossings(v *view.View, now clock.Time, beside []End) (inForce []Crossing, changing bool) {
 	const slack = 3 * time.Second // in which a daemon that runs brings in the rule that follows
 	date, _ := v.Date(now)
-	timed := l.crossingRules((*roster.Rule).Timed)
+	own, every := l.own(), func(*roster.Rule) bool { return true }
+	timed := l.crossingRules(own, own, (*roster.Rule).Timed)
+	for _, e := range beside {
+		other := span{e.Member, []netip.Prefix{e.Hosts}}
+		timed = slices.Concat(timed, l.crossingRules(own, other, every), l.crossingRules(other, own, every))
+	}
 	for _, rule := range timed {
 		c := crossingOf(rule)
-		changing = changing || !slices.Contains(v.Ended, rule.Ends)
+		changing = changing || rule.Timed() && !slices.Contains(v.Ended, rule.Ends)
 		extends := func(earlier *roster.Rule) bool {
 			return v.HandsOver(earlier, rule, now) && reflect.DeepEqual(crossingOf(earlier), c)
 		}

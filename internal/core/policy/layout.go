@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 // A Layout says where each address lies, as seen from one device. Two clinics
@@ -31,7 +32,9 @@ type Layout struct {
 	Memory Memory
 
 	position uint64
-	contest  *contest
+	// ended is the latest end of a rule that had passed when it was made.
+	ended   roster.Expiry
+	contest *contest
 	// aliases and plain lead from the subnets' unique addresses, and from their plain ones.
 	aliases, plain *bart.Table[entrance]
 	// phones holds the layouts of this gateway's phones, by address, where those differ from its own. phone is true of them.
@@ -54,10 +57,22 @@ func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout
 
 // Layout lays r out for the device self.
 func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self, Principal: self, Memory: memory, contest: &contest{}}
+	return memory.layoutAt(r, self, 0)
+}
+
+// lastEnded returns the latest expiry that a device has seen pass.
+func lastEnded(v *view.View) roster.Expiry {
+	if len(v.Ended) == 0 {
+		return 0
+	}
+	return v.Ended[len(v.Ended)-1]
+}
+
+func (memory Memory) layoutAt(r *roster.Roster, self wire.Key, ended roster.Expiry) *Layout {
+	l := &Layout{Roster: r, Self: self, Principal: self, Memory: memory, ended: ended, contest: &contest{}}
 	l.aliases, l.plain = new(bart.Table[entrance]), new(bart.Table[entrance])
 	if me, ok := r.Member(self); ok {
-		o := newOutlook(r, me)
+		o := newOutlook(r, me).after(ended)
 		l.Principal, l.Ranges = o.principal.Key, o.ranges()
 		l.claim(o, memory)
 	}
@@ -112,6 +127,8 @@ type outlook struct {
 	near map[string]bool
 	// everyone makes every network near.
 	everyone bool
+	// ended is as in a Layout.
+	ended roster.Expiry
 }
 
 func newOutlook(r *roster.Roster, me *roster.Member) outlook {
@@ -135,6 +152,11 @@ func newOutlook(r *roster.Roster, me *roster.Member) outlook {
 	return o
 }
 
+func (o outlook) after(ended roster.Expiry) outlook {
+	o.ended = ended
+	return o
+}
+
 func (o outlook) isNear(m *roster.Member) bool {
 	return o.everyone || slices.ContainsFunc(m.Networks, func(name string) bool { return o.near[name] })
 }
@@ -142,6 +164,16 @@ func (o outlook) isNear(m *roster.Member) bool {
 // touches reports whether the device serves a subnet, or a rule allows some flow with it.
 func (o outlook) touches(subnet End) bool {
 	return subnet.Member == o.principal || o.isNear(subnet.Member) && slices.ContainsFunc(o.local, func(e End) bool { return Touches(o.r, e, subnet) })
+}
+
+// spent reports whether every rule that connects the device with a subnet has ended.
+func (o outlook) spent(subnet End) bool {
+	lasts := func(rule *roster.Rule) bool { return rule.Ends == 0 || rule.Ends > o.ended }
+	return o.ended != 0 && !slices.ContainsFunc(o.local, func(e End) bool {
+		_, opens := findGrant(o.r, e, subnet, lasts)
+		_, answers := findGrant(o.r, subnet, e, lasts)
+		return opens || answers
+	})
 }
 
 // ranges judges by network, not by member, so that it is quick and seldom changes.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"qmesh/internal/core/roster"
@@ -45,7 +46,7 @@ func (o outlook) callers(all []Claim) (callers []caller) {
 	for _, phone := range o.r.Phones(o.principal.Key) {
 		kind := s.kind(phone)
 		if byKind[kind] == nil {
-			byKind[kind] = s.contest(phone)
+			byKind[kind] = newOutlook(o.r, phone).after(o.ended).contest(all)
 		}
 		callers = append(callers, caller{phone, byKind[kind]})
 	}
@@ -92,6 +93,44 @@ func (l *Layout) apart(machine End) bool {
 	}
 	meant, _, _ := l.Locate(machine.Hosts.Addr())
 	return !l.Holds(meant)
+}
+
+// followPhones files again each flow by a unique address whose machine has come to be apart, or has ceased to be.
+func (t *flowTable) followPhones(before, after *Layout) {
+	if len(before.phones)+len(after.phones) == 0 {
+		return
+	}
+	moved := map[tuple]*flow{}
+	for key, f := range t.flows {
+		was, now, next := before.Between(key.src, key.dst), after.Between(key.src, key.dst), key
+		if !was.phone && !now.phone {
+			continue
+		}
+		for _, end := range []*[4]byte{&next.src, &next.dst} {
+			unique := cmp.Or(f.alias, *end)
+			filed, _, _ := was.Locate(addr(*end))
+			machine, _, _ := now.Locate(addr(unique))
+			same := was.Holds(filed) && filed.Routed() && now.Holds(machine) && machine.Hosts == filed.Hosts
+			switch plain := filed.Hosts.Addr(); {
+			case !same || addr(unique) == plain:
+			case now.apart(machine):
+				*end, f.alias = unique, [4]byte{}
+			default:
+				*end, f.alias = plain.As4(), unique
+			}
+		}
+		if next != key {
+			moved[next] = f
+			delete(t.flows, key)
+		}
+	}
+	for key, f := range moved {
+		t.remove(key)
+		t.flows[key] = f
+	}
+	if len(moved) > 0 {
+		t.diary.rewrite()
+	}
 }
 
 // CheckLocal is Check for a packet from this device's stack. If that passes, it may already have been given a unique source.

@@ -85,6 +85,31 @@ func TestAMovedPhonesPlainAddressesMoveWithIt(t *testing.T) {
 	s.want("", "gw1", s.tcp(box, 104, firstPhone, 2, flagACK))
 }
 
+func TestAPhonesConnectionByAUniqueAddressOutlastsAnotherClinicsRule(t *testing.T) {
+	s := clinics(t, 1, 3, 3, 2, "gw0")
+	s.edit(roster.MemberEdit{Key: s.key(firstPhone), Leave: []string{"c0"}, Join: []string{"hq"}})
+	s.rules("c0", toTheBox)
+	host, _ := FindHost(s.view.Roster, "192-168-7-9.c0")
+	unique := host.Unique().String()
+	talks := func(flags byte) {
+		t.Helper()
+		s.want("", firstPhone, s.tcp(firstPhone, 1, unique, 104, max(flags, flagSYN)))
+		answer, pass := s.tcp(box, 104, firstPhone, 1, flags|flagACK), s.gate.Begin(&s.view, s.now)
+		verdict := pass.CheckLocal(answer)
+		if verdict.Translate(answer); verdict.Refusal != "" || addr([4]byte(answer[srcOffset:])) != host.Unique() {
+			t.Errorf("the answer is refused as %q, or comes from %v", verdict.Refusal, answer[srcOffset:srcOffset+4])
+		}
+	}
+	talks(flagSYN)
+	for _, rule := range []string{toTheBox, "any -> any icmp"} {
+		s.rules("c1", rule)
+		if got := s.resets(); got != nil {
+			t.Errorf("with %q it resets %v", rule, got)
+		}
+		talks(flagACK)
+	}
+}
+
 func TestOnePhonesRuleLeavesAnothersAddressesAlone(t *testing.T) {
 	s := clinics(t, 1, 3, 3, 4, "gw0")
 	s.edit(roster.MemberEdit{Key: s.key("gw0"), DropRoutes: imaging})

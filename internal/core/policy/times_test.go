@@ -78,7 +78,7 @@ func TestARuleThatStartsAsAnotherEndsLeavesNoGap(t *testing.T) {
 	}
 	s.want("", "laptop", s.tcp("laptop", 1, "gateway", 104, flagACK))
 	s.want(ErrNoRule, "laptop", s.tcp("laptop", 1, "gateway", 22, flagSYN)) // which may not have started
-	if got, _ := s.gate.Layout(&s.view).TimedCrossings(&s.view, s.now); len(got) != 1 || got[0].Proto != UDP {
+	if got, _ := s.gate.Layout(&s.view).TimedCrossings(&s.view, s.now, nil); len(got) != 1 || got[0].Proto != UDP {
 		t.Errorf("the guards allow %v", got)
 	}
 	s.now.Boot = 4 * time.Hour

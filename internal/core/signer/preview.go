@@ -113,6 +113,29 @@ func (p *previewer) networks(edits []roster.NetworkEdit) {
 		p.lines = append(warnings, lists.Without(p.lines, warnings)...)[:screen]
 		p.say("and %d more such lines, of which %d are warnings", more, max(len(warnings)-screen, 0))
 	}
+	if len(edits) > 1 {
+		p.shutTogether(edits)
+	}
+}
+
+// shutTogether puts first, and never shortens, the list of open networks whose members a change of many would cut off from each other.
+func (p *previewer) shutTogether(edits []roster.NetworkEdit) {
+	var shut []string
+	var members int
+	for _, edit := range edits {
+		was, _ := p.before.Network(edit.Name)
+		now, _ := p.after.Network(edit.Name)
+		if _, free := now.Covers(roster.Rule{}); !was.Open() || now.Open() || free {
+			continue
+		}
+		if n := len(p.census().In(edit.Name)); n > 0 {
+			shut, members = append(shut, edit.Name), members+n
+		}
+	}
+	if len(shut) > 1 {
+		p.lines = slices.Insert(p.lines, 0, fmt.Sprintf("WARNING: this SHUTS %d networks that have no rules now. Their %d members then reach only what these rules allow: %s. "+
+			"To keep their access, reject this, and first add 'any -> any any' and a rule for each routed subnet", len(shut), members, strings.Join(shut, ", ")))
+	}
 }
 
 // leftOut names the members of the networks that a new rule leaves out, whom it lets in all the same.

@@ -44,8 +44,12 @@ func (t *Tunnel) openHost() (err error) {
 
 func whereabouts(mux *transport.Mux, key wire.Key) guard.Whereabouts {
 	w := guard.Whereabouts{Beaconed: mux.Beaconed(key)}
-	if way := mux.Route(key); way.Kind == route.LAN {
-		w.Answers = way.Addr.Addr()
+	switch way := mux.Route(key); way.Kind {
+	case route.LAN:
+		w.Answers, w.Reached = way.Addr.Addr(), way.Addr.Addr()
+	case route.Direct, route.TCP:
+		w.Reached = way.Addr.Addr()
+	case route.None, route.Relayed:
 	}
 	announced, own := mux.AddressesOf(key)
 	w.Recorded, w.Endpoints = lists.Map(own, netip.AddrPort.Addr), announced

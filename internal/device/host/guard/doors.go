@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/host/netplan"
@@ -13,8 +14,8 @@ import (
 )
 
 // findDoors returns where hubs and vouchers listen in this gateway's subnets, since no rule can name their callers.
-// Clinics share numbers, so one counts only if it is in the gateway's network, or has answered on its LAN. One that is silent keeps its last doors.
-func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate func(wire.Key) Whereabouts) (doors []netplan.Door) {
+// Clinics share numbers, so one counts only if it has answered there. One that is silent keeps its last doors.
+func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate func(wire.Key) Whereabouts, seek func(wire.Key)) (doors []netplan.Door) {
 	self, member := v.Member(v.Self)
 	if !member {
 		return known
@@ -30,14 +31,36 @@ func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate
 			continue
 		}
 		w := locate(key)
-		host, found := w.on(behind)
-		if found && (host == w.Answers || hub.Shares(self)) {
-			doors = append(doors, netplan.Door{Hub: key, Host: host, Ports: w.ports()})
-		} else {
-			doors = append(doors, lists.Filter(known, func(d netplan.Door) bool { return d.Hub == key })...)
+		if behind(w.Reached) {
+			doors = append(doors, netplan.Door{Hub: key, Host: w.Reached, Ports: w.ports()})
+			continue
 		}
+		if !w.Reached.IsValid() && hub.Shares(self) && slices.ContainsFunc(w.Recorded, behind) {
+			seek(key)
+		}
+		doors = append(doors, lists.Filter(known, func(d netplan.Door) bool { return d.Hub == key && w.mayHave(d.Host) })...)
 	}
 	return doors
+}
+
+// mayHave reports whether nothing shows that a member has left an address.
+func (w Whereabouts) mayHave(host netip.Addr) bool {
+	return len(w.Recorded) == 0 || slices.Contains(w.Recorded, host)
+}
+
+// subnetsBeside returns the other gateways' subnets that are proved to be on a gateway's links. It is their router as much as its own subnets'.
+func subnetsBeside(proofs []netplan.Proof, l *policy.Layout, served []netip.Prefix) (beside []policy.End) {
+	for _, p := range proofs {
+		witness, ok := l.Roster.Member(p.Gateway)
+		if !ok || len(served) == 0 || slices.ContainsFunc(served, p.Hosts.Overlaps) {
+			continue
+		}
+		e := policy.End{Member: l.Roster.Principal(witness), Hosts: p.Hosts}
+		if slices.ContainsFunc(e.Member.Routes, p.Hosts.Overlaps) && !slices.Contains(beside, e) {
+			beside = append(beside, e)
+		}
+	}
+	return beside
 }
 
 func (w Whereabouts) ports() (ports []uint16) {

@@ -3,6 +3,7 @@ package guard
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -18,18 +19,32 @@ func TestOnlyAHubInTheGatewaysOwnSubnetHasADoor(t *testing.T) {
 	}})
 	v, host := &view.View{Self: org.Key("gateway"), Roster: org.Head.Roster}, netip.MustParseAddr("192.168.10.9")
 	served := []netip.Prefix{netip.MustParsePrefix("192.168.10.0/24")}
-	doors := findDoors(nil, served, v, func(wire.Key) Whereabouts {
-		return Whereabouts{Recorded: []netip.Addr{host}, Port: 5000, Endpoints: []string{"hub.example:5000", "tcp://hub.example:443"}}
-	})
+	w := Whereabouts{Recorded: []netip.Addr{host}, Port: 5000, Endpoints: []string{"hub.example:5000", "tcp://hub.example:443"}}
+	var sought []wire.Key
+	seek := func(key wire.Key) { sought = append(sought, key) }
+	if doors := findDoors(nil, served, v, func(wire.Key) Whereabouts { return w }, seek); doors != nil || !slices.Equal(sought, []wire.Key{org.Key("hub")}) {
+		t.Errorf("on their own word they get %v, and %v are sought", doors, sought)
+	}
+	reached := map[wire.Key]netip.Addr{org.Key("hub"): host, org.Key("laptop"): host, org.Key("far-hub"): netip.MustParseAddr("203.0.113.9")}
+	doors := findDoors(nil, served, v, func(key wire.Key) Whereabouts {
+		w.Reached = reached[key]
+		return w
+	}, seek)
 	if want := []netplan.Door{{Hub: org.Key("hub"), Host: host, Ports: []uint16{5000, 443}}}; !reflect.DeepEqual(doors, want) {
 		t.Errorf("got %v, want %v", doors, want)
 	}
 	silent := func(wire.Key) Whereabouts { return Whereabouts{} }
-	if kept := findDoors(doors, served, v, silent); !reflect.DeepEqual(kept, doors) {
+	if kept := findDoors(doors, served, v, silent, seek); !reflect.DeepEqual(kept, doors) {
 		t.Errorf("a silent hub is left with %v", kept)
 	}
+	moved := func(wire.Key) Whereabouts {
+		return Whereabouts{Recorded: []netip.Addr{netip.MustParseAddr("203.0.113.9")}}
+	}
+	if kept := findDoors(doors, served, v, moved, seek); kept != nil {
+		t.Errorf("a hub that has moved is left with %v", kept)
+	}
 	v.Barred = map[wire.Key]struct{}{org.Key("hub"): {}}
-	if kept := findDoors(doors, served, v, silent); kept != nil {
+	if kept := findDoors(doors, served, v, silent, seek); kept != nil {
 		t.Errorf("a removed hub is left with %v", kept)
 	}
 }

@@ -14,6 +14,8 @@ import (
 type Whereabouts struct {
 	// Answers is where it has answered a challenge on one of this machine's LANs.
 	Answers netip.Addr
+	// Reached is where it has answered with no relay, on a LAN or beyond.
+	Reached netip.Addr
 	// Recorded is what its signed record says, which may be old. Beaconed is recent, but anyone on the LAN can choose it.
 	Recorded []netip.Addr
 	Beaconed netip.Addr

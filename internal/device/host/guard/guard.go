@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
@@ -231,10 +232,13 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Proofs, s.Pending = prove(g.asker, s.Learned, layout, g.cfg.View(), g.local)
 	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.Locate, g.cfg.Seek)
 	s.Callers = callers(s.Callers, layout, g.local)
-	s.Doors = findDoors(s.Doors, g.logged.Served, g.cfg.View(), g.cfg.Locate)
+	v, beside := g.cfg.View(), subnetsBeside(s.Proofs, layout, g.logged.Served)
+	s.Removed = v.IsBarred(v.Self) || s.Removed && !layout.Roster.Has(v.Self)
+	lans := append(lists.Map(beside, func(e policy.End) netip.Prefix { return e.Hosts }), g.logged.Served...)
+	s.Doors = findDoors(s.Doors, lans, v, g.cfg.Locate, g.cfg.Seek)
 	s.Familiar = familiar(s.Learned, g.local)
 	var timed bool
-	s.Timed, timed = layout.TimedCrossings(g.cfg.View(), g.cfg.Clock.Now())
+	s.Timed, timed = layout.TimedCrossings(v, g.cfg.Clock.Now(), beside)
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {

@@ -119,7 +119,8 @@ func (f *Filter) Apply(plan netplan.Plan) (filtered bool, err error) {
 	f.called = f.called || len(plan.Neighbours) > 0
 	lasting := plan
 	lasting.Live, lasting.Port, lasting.Proved, lasting.Onward = nil, 0, nil, nil
-	lasting.Returns, lasting.Outward, lasting.Peopled, lasting.Behind.Timed = nil, nil, nil, nil
+	lasting.Returns, lasting.Outward, lasting.Peopled = nil, nil, nil
+	lasting.Behind.Timed, lasting.Behind.Beside = nil, nil
 	if f.touched.Swap(false) {
 		f.lasting, f.translated = nil, nil
 		if !f.owned {

@@ -20,18 +20,30 @@ import (
 
 const inwardChain, crossChain, crossBackChain, uninvitedChain = "inward", "cross", "cross-back", "uninvited"
 
-var related = rule(conntrack(expr.CtKeySTATE), masked(number(expr.CtStateBitRELATED)...), isNot(number(0)...))
+func inState(bits uint32) phrase {
+	return rule(conntrack(expr.CtKeySTATE), masked(number(bits)...), isNot(number(0)...))
+}
+
+var (
+	related = inState(expr.CtStateBitRELATED)
+	// joins matches the first segment that the kernel sees of a connection under way, and joined the rest from that end.
+	joins, joined = rule(inState(expr.CtStateBitNEW), underWay), rule(original, flowMark(MarkMask, joinedMark))
+	unfollowed    = rule(inState(expr.CtStateBitINVALID|expr.CtStateBitUNTRACKED), underWay)
+)
 
 // toBehind hands inward each packet for a served host.
 func (r ruleset) toBehind() (rules []phrase) {
 	for _, hosts := range r.Behind.Subnets {
 		rules = append(rules, rule(to.hosts(hosts), jump(inwardChain)))
 	}
+	for _, lan := range r.Behind.Beside {
+		rules = append(rules, rule(to.hosts(lan.Prefix), to.linkAt(lan.Link.Index), jump(inwardChain)))
+	}
 	return rules
 }
 
 // inward returns what may pass. Members on two of the gateway's links must still find each other, and their tunnel is judged at its ends.
-// Any TCP segment but the first counts as an answer, since it opens nothing, and a takeover or a reboot loses track of connections.
+// A takeover or a reboot loses track of connections, so a TCP segment counts as an answer unless the kernel saw its sender open one.
 func (r ruleset) inward() (rules []phrase) {
 	if len(r.Behind.Subnets) == 0 { // so that the machine need not track connections
 		return nil
@@ -39,7 +51,10 @@ func (r ruleset) inward() (rules []phrase) {
 	if r.tunnel != "" {
 		rules = append(rules, rule(to.link(r.tunnel), back))
 	}
-	rules = append(rules, rule(published, back), rule(related, back))
+	if !r.live {
+		rules = append(rules, rule(hasMark(passMark), setMark(0), accept))
+	}
+	rules = append(rules, rule(published, back), rule(related, back), rule(joins, markFlow(joinedMark)))
 	for _, door := range append([]netplan.Door{{Ports: []uint16{meshtransport.DefaultPort}}}, r.Behind.Doors...) {
 		for _, port := range door.Ports {
 			tcp, udp := netplan.Opening{Host: door.Host, Proto: policy.TCP, Port: port}, netplan.Opening{Host: door.Host, Proto: policy.UDP, Port: port}
@@ -55,7 +70,19 @@ func (r ruleset) inward() (rules []phrase) {
 		}
 		rules = append(rules, rule(from.hosts(reach.Hosts), goTo(uninvitedChain)))
 	}
-	return slices.Concat(rules, []phrase{rule(reply, back), rule(underWay, back)}, r.ofGuest(from, back, goTo(uninvitedChain)))
+	for _, lan := range r.Behind.Beside {
+		rules = append(rules, rule(from.hosts(lan.Prefix), from.linkAt(lan.Link.Index), goTo(crossChain)))
+	}
+	answers := []phrase{rule(reply, back), rule(joined, back), rule(unfollowed, back)}
+	return slices.Concat(rules, answers, r.ofGuest(from, rule(setMark(guestMark), back), goTo(uninvitedChain)))
+}
+
+// onlyLentGuests comes after NAT. A bridge of guests looks just like a LAN, unless this machine lends them its own address.
+func (r ruleset) onlyLentGuests() []phrase {
+	if len(r.Behind.Subnets) == 0 { // as in inward
+		return nil
+	}
+	return []phrase{rule(hasMark(guestMark), masqueraded, setMark(0)), rule(hasMark(guestMark), jump(uninvitedChain))}
 }
 
 // cross judges a packet between two served hosts. An answer needs its rule too, so that a flow ends with that.
@@ -64,11 +91,8 @@ func (r ruleset) cross() (rules []phrase) {
 	for _, lan := range r.Behind.Bridged() {
 		rules = append(rules, rule(from.hosts(lan), to.hosts(lan), back))
 	}
-	if !r.live {
-		rules = append(rules, rule(hasMark(passMark), setMark(0), back))
-	}
 	if len(r.Behind.Subnets) > 0 { // as in inward
-		rules = append(rules, rule(reply, jump(crossBackChain)), rule(original, underWay, jump(crossBackChain)))
+		rules = append(rules, rule(reply, jump(crossBackChain)), rule(joined, jump(crossBackChain)))
 	}
 	rules = append(rules, r.crossings(to)...)
 	if r.watched() {

@@ -55,6 +55,10 @@ func tcpFlags(mask, want byte) phrase {
 // The guards borrow the top byte of a packet's mark. Other programs use the rest.
 const (
 	MarkMask = 0xff000000
+	// guestMark is on a guest's packet for a served host, until it has left.
+	guestMark = 0x70000000
+	// joinedMark is on a TCP flow, not a packet: one whose start the kernel did not see, so that either end may have opened it.
+	joinedMark = 0x71000000
 	// passMark tells the lasting table that the live one, which runs just before it, has let a packet through the fence.
 	passMark = 0x72000000
 	// RouteMark has a packet routed as if qmesh were absent.

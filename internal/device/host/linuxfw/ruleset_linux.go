@@ -130,7 +130,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(
 			r.whileUnsure(jump(stayChain), jump(unsureChain)), r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
 		hooked("lend", nftables.ChainHookForward, r.at(late+6), r.lend()...),
-		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.noLoops(), r.release(), []phrase{
+		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.noLoops(), r.onlyLentGuests(), r.release(), []phrase{
 			rule(hasMark(strangerMark), from.host(r.Address), jump("posing")), jump(leaveChain), jump("stray"),
 		})...),
 	)

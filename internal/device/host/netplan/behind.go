@@ -16,6 +16,8 @@ type Behind struct {
 	// Crossings are the rules between their machines. Timed are those that hold only for now, and last only while the daemon does.
 	Crossings, Timed []policy.Crossing
 	Doors            []Door
+	// Beside are other gateways' subnets on its links, to which the same holds. They last as their proofs do.
+	Beside []Network
 }
 
 // A Door is where a hub or a voucher listens in a served subnet. Anyone may call it there, by TCP or UDP.
@@ -29,7 +31,13 @@ type Door struct {
 const maxCrossings = roster.MaxRules
 
 // keepBehind fills in Behind. Past maxCrossings it leaves rules out, which only closes.
-func (p *Plan) keepBehind(b Behind) {
+func (p *Plan) keepBehind(b Behind, proofs []Proof) {
+	for _, local := range p.Proved {
+		proved := slices.ContainsFunc(proofs, func(proof Proof) bool { return proof.Network() == local })
+		if proved && len(b.Subnets) > 0 && !slices.ContainsFunc(b.Subnets, local.Prefix.Overlaps) {
+			b.Beside = append(b.Beside, local)
+		}
+	}
 	if all := len(b.Crossings) + len(b.Timed); all > maxCrossings {
 		p.warn("this gateway's networks have %d rules between its own routed machines, and only the first %d are applied: merge some", all, maxCrossings)
 		b.Crossings = b.Crossings[:min(len(b.Crossings), maxCrossings)]

@@ -139,6 +139,9 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	var unproved Plan
 	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Doors: s.Doors}
+	if s.Removed {
+		behind.Crossings, behind.Timed = nil, nil
+	}
 	if s.Astray {
 		unproved, f = serving(f.Served, n, s.Settings.Subnets), f.unserved()
 	}
@@ -181,7 +184,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.keepNameServers(n, s, fenced, ranges)
 	p.serve(n, s.Settings.Subnets)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
-	p.keepBehind(behind)
+	p.keepBehind(behind, s.Proofs)
 	p.closed = serving(f.Closed, n, s.Settings.Subnets).Reaches
 	if p.Unsure {
 		p.Nearby = n.nearby()
