@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,10 +72,10 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			return nil
 		}
 		err = s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
-		if missed := s.checkLeft(ctx, tidyOwner(owner), left); err == nil {
-			err = missed
-		} else if missed != nil {
-			s.notef("WARNING: %s.", failureLine(missed))
+		if len(args) == 0 {
+			s.undone = errors.Join(s.undone, s.checkLeft(ctx, tidyOwner(owner), left))
+		} else {
+			s.undone = s.checkNamesakes(ctx, args, left)
 		}
 		if err != nil {
 			return err

@@ -73,8 +73,16 @@ func (f *followUp) reporting(a *app, run runFunc) runFunc {
 	}
 }
 
-// conclude follows what a sitting has signed, given how the command itself has ended.
+// conclude follows what a sitting has signed, given how the command itself has ended. What it has left undone fails it all the same.
 func (f *followUp) conclude(ctx context.Context, s *sitting, ended error) error {
+	err := f.follow(ctx, s, ended)
+	if err != nil && s.undone != nil && !errors.Is(err, s.undone) {
+		s.notef("WARNING: %s.", failureLine(s.undone))
+	}
+	return cmp.Or(err, s.undone)
+}
+
+func (f *followUp) follow(ctx context.Context, s *sitting, ended error) error {
 	unanswered := errors.As(ended, new(unansweredError))
 	if !f.waits() && !f.json || ended != nil && len(s.subjects) == 0 {
 		return ended

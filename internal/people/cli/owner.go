@@ -3,12 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/spelling"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
@@ -61,21 +64,18 @@ func (s *sitting) ownedBy(ctx context.Context, owner string) (keys []wire.Key, e
 		}
 		keys = append(keys, m.Key)
 	}
-	for _, item := range s.view.Survey().Waiting {
-		for _, e := range saved.Forward(new(item.Change())).Edit {
-			if e.Owner != nil && strings.EqualFold(*e.Owner, owner) != slices.Contains(keys, e.Key) {
-				s.notef("WARNING: %s changes the owner of %s, and waits. This removal goes by the owner before it.", item.ID, saved.Label(e.Key))
-			}
-		}
-	}
-	awaited, err := s.awaitedBy(ctx, owner)
+	coming, err := s.coming(ctx)
 	if err != nil {
 		return nil, err
+	}
+	handovers := handovers(saved, coming, owner)
+	if keys = lists.Filter(keys, func(key wire.Key) bool { return handovers[key] == nil }); len(handovers) > 0 {
+		s.undone = errors.Join(lists.Map(lists.SortedSet(slices.Collect(maps.Keys(handovers))), func(key wire.Key) error { return handovers[key] })...)
 	}
 	if s.delegated() && len(keys) > 0 {
 		return keys, nil
 	}
-	for _, a := range awaited {
+	for _, a := range arrivals(saved, coming, owner) {
 		if s.delegated() {
 			return nil, a.beyondADelegate()
 		}
@@ -83,7 +83,7 @@ func (s *sitting) ownedBy(ctx context.Context, owner string) (keys []wire.Key, e
 		keys = append(keys, a.Key)
 	}
 	if len(keys) == 0 {
-		return nil, withNext(fmt.Errorf("%w: %.100q owns no device", roster.ErrNotMember, owner), "see 'qmesh devices'")
+		return nil, cmp.Or(s.undone, withNext(fmt.Errorf("%w: %.100q owns no device", roster.ErrNotMember, owner), "see 'qmesh devices'"))
 	}
 	return keys, nil
 }
@@ -99,22 +99,37 @@ func (a arrival) beyondADelegate() error {
 		"run this again once that is accepted, or have the admins run it now")
 }
 
-// awaitedBy returns a person's devices whose addition waits, in the queue or for the agents.
-func (s *sitting) awaitedBy(ctx context.Context, owner string) (awaited []arrival, _ error) {
-	var changes []roster.Change
-	for _, item := range s.view.Survey().Waiting {
-		changes = append(changes, item.Change())
+// coming returns the changes that wait, in the queue or for the agents.
+func (s *sitting) coming(ctx context.Context) ([]roster.Change, error) {
+	outside, err := s.outside(ctx)
+	return append(lists.Map(s.view.Survey().Waiting, signer.Item.Change), outside...), err
+}
+
+// outside returns the delegates' open requests that have not reached the queue.
+func (s *sitting) outside(ctx context.Context) ([]roster.Change, error) {
+	if !s.connected() || len(s.view.Saved().Delegations()) == 0 {
+		return nil, nil
 	}
-	saved := s.view.Saved()
-	if s.connected() && len(saved.Delegations()) > 0 {
-		requests, err := s.svc.Requests(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for _, r := range requests.Open {
-			changes = append(changes, *r.Change)
+	requests, err := s.svc.Requests(ctx)
+	return s.view.Outside(requests.Open), err
+}
+
+// handovers says of each device that some changes give to a person, or take from them, that nobody can tell yet whose it is.
+func handovers(saved *roster.Roster, changes []roster.Change, owner string) map[wire.Key]error {
+	doubts := map[wire.Key]error{}
+	for _, c := range changes {
+		for _, e := range saved.Forward(&c).Edit {
+			if m, ok := saved.Member(e.Key); ok && e.Owner != nil && strings.EqualFold(*e.Owner, owner) != strings.EqualFold(m.Owner, owner) {
+				doubts[e.Key] = withNext(fmt.Errorf("%s is NOT removed, since %s changes the owner of %[1]s, and waits", m.Name, c.ID().Short()),
+					"if it is the leaver's, run 'qmesh remove %s'", m.Name)
+			}
 		}
 	}
+	return doubts
+}
+
+// arrivals returns a person's devices that some changes add.
+func arrivals(saved *roster.Roster, changes []roster.Change, owner string) (awaited []arrival) {
 	owners, listed := signer.FutureOwners(saved, changes), map[wire.Key]bool{}
 	for _, c := range changes {
 		for _, m := range c.Add {
@@ -123,22 +138,36 @@ func (s *sitting) awaitedBy(ctx context.Context, owner string) (awaited []arriva
 			}
 		}
 	}
-	return awaited, nil
+	return awaited
 }
 
 // checkLeft fails if a delegate's removal of a leaver has had to leave a device out. A delegate can name only members.
 func (s *sitting) checkLeft(ctx context.Context, owner string, asked []wire.Key) error {
-	if owner == "" || !s.delegated() {
+	if !s.delegated() {
 		return nil
 	}
 	for m := range s.view.Saved().Scan() {
-		if strings.EqualFold(m.Owner, owner) && !s.ledger.Barred(m.Key) && !slices.Contains(asked, m.Key) {
+		if strings.EqualFold(m.Owner, owner) && !s.ledger.Barred(m.Key) && !slices.Contains(asked, m.Key) && s.undone == nil {
 			return withNext(fmt.Errorf("%s is NOT removed", m.Name), "run this again")
 		}
 	}
-	awaited, err := s.awaitedBy(ctx, owner)
-	if len(awaited) > 0 {
+	coming, err := s.coming(ctx)
+	if awaited := arrivals(s.view.Saved(), coming, owner); len(awaited) > 0 {
 		return awaited[0].beyondADelegate()
+	}
+	return err
+}
+
+// checkNamesakes fails if a delegate has asked to add another device under a name that was to be removed.
+func (s *sitting) checkNamesakes(ctx context.Context, names []string, asked []wire.Key) error {
+	outside, err := s.outside(ctx)
+	for _, c := range outside {
+		for _, m := range c.Add {
+			if slices.Contains(names, m.Name) && !slices.Contains(asked, m.Key) {
+				return withNext(fmt.Errorf("another %s is NOT removed, since its addition %s still waits", m.Name, c.ID().Short()),
+					"if you meant that one, have the admins run 'qmesh remove %s'", m.Key)
+			}
+		}
 	}
 	return err
 }
