@@ -1,12 +1,14 @@
 package signer_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 func TestARecoveredRecordMarksItsVotesUntilItsOwnChangeIsAccepted(t *testing.T) {
@@ -124,5 +126,72 @@ func TestRecoveredKeysDenyNothingInAReseatWithoutARollCall(t *testing.T) {
 		if confirmed != rollCall {
 			t.Errorf("with a roll call is %t, and confirmed is %t\n%s", rollCall, confirmed, w)
 		}
+	}
+}
+
+// abstaining has admin1 forget a queue of two proposals at a site that is off, and recover without it.
+func abstaining(t *testing.T, admins int) (w *world, off *chain.Ledger) {
+	w = newWorld(t, admins, 0)
+	off = w.mesh.Clone()
+	w.propose(1, off, w.add("one"))
+	w.propose(1, off, w.add("two"))
+	w.records[1] = nil
+	s := w.begin(1, w.mesh)
+	s.MarkRecovered()
+	s.Abstain()
+	return w, off
+}
+
+func TestARecoveredKeyApprovesAndLeavesTheVotesToTheOthers(t *testing.T) {
+	w, off := abstaining(t, 3)
+	for _, name := range []string{"first", "second"} {
+		if held := w.tryApprove(1, w.mesh, w.propose(2, w.mesh, w.add(name))); !errors.Is(held, signer.ErrAbstains) {
+			t.Fatalf("it was held by %v", held)
+		}
+		w.agents(1, 3) // admin3 has approved nothing
+		w.expect(name)
+	}
+	theft := w.propose(2, w.mesh, w.remove(laptop))
+	if _ = w.tryApprove(1, w.mesh, theft); !w.mesh.Barred(w.org.Key(laptop)) {
+		t.Error("it signs no order")
+	}
+	w.sync(off)
+	w.expect()
+}
+
+func TestARecoveredKeyVotesWhereTheOthersCannotDoWithoutIt(t *testing.T) {
+	t.Run("its owner approves again", func(t *testing.T) {
+		w, _ := abstaining(t, 3)
+		id := w.propose(2, w.mesh, w.add("new"))
+		_ = w.tryApprove(1, w.mesh, id)
+		w.expect("-new")
+		w.approve(w.mesh, id, 1)
+		w.approve(w.mesh, w.propose(2, w.mesh, w.add("next")), 1)
+		w.expect("new", "next")
+	})
+	t.Run("its owner proposes", func(t *testing.T) {
+		w, _ := abstaining(t, 3)
+		w.approve(w.mesh, w.propose(1, w.mesh, w.add("new")), 2)
+		w.expect("new")
+	})
+	t.Run("the proposer was recovered too", func(t *testing.T) {
+		w, _ := abstaining(t, 3)
+		w.begin(2, w.mesh).MarkRecovered()
+		w.approve(w.mesh, w.propose(2, w.mesh, w.add("new")), 1)
+		w.expect("new")
+	})
+	t.Run("the quorum is every admin", func(t *testing.T) {
+		w, _ := abstaining(t, 2)
+		w.approve(w.mesh, w.propose(2, w.mesh, w.add("new")), 1)
+		w.expect("new")
+	})
+}
+
+// This is expected to fail: it passes while the bug shows.
+func TestKnownIssueARecoveredKeyThatMustVoteCanSignTwice(t *testing.T) {
+	w, off := abstaining(t, 3)
+	w.propose(1, w.mesh, w.add("new"))
+	if w.sync(off); !w.mesh.Frozen() {
+		t.Error("the log has not frozen: take this out of the known issues")
 	}
 }

@@ -13,6 +13,15 @@ import (
 
 const markedAdvice = "Until a change that it proposes is accepted, this key's word counts for less with a restored voucher and in a reseat. If you have nothing else to propose, run 'qmesh rotate'."
 
+// afterRecovery says what a recovered record cannot do yet, and what ends that.
+func afterRecovery(r *signer.Record) string {
+	if !r.Abstains() {
+		return markedAdvice
+	}
+	return "The key approves changes and signs removals, but leaves the votes to the other admins, since a second vote in one place would freeze the log. " +
+		"It votes again once you propose a change, or approve a decided one again. First let every device at which you signed lately come online. " + markedAdvice
+}
+
 // A deposition is what a key is about to tell some restored vouchers.
 type deposition struct {
 	open []challenge.Challenge
@@ -28,6 +37,7 @@ func (s *sitting) attending(ctx context.Context, command func() error) error {
 		return command()
 	}
 	d, err := s.depose(ctx)
+	s.awaited = d != nil
 	outcome := command()
 	if outcome != nil && !heldByTheRestore(outcome) {
 		return outcome
@@ -42,7 +52,7 @@ func (s *sitting) attending(ctx context.Context, command func() error) error {
 		s.notef("WARNING: a restored voucher waits for the admins, and this key could not answer it: %s.", failureLine(err))
 	}
 	if outcome == nil && s.view.Record.OwesAProposal() {
-		s.notef("This key's vote record was recovered. %s", markedAdvice)
+		s.notef("This key's vote record was recovered. %s", afterRecovery(s.view.Record))
 	}
 	return outcome
 }

@@ -120,9 +120,10 @@ func askedAll(l *chain.Ledger) error {
 }
 
 // vouchForVotes asks the owner whether a device holds every vote of theirs, having fetched what it can.
-func (a *app) vouchForVotes(ctx context.Context, svc api.Service, question string) error {
-	if why := askDevices(ctx, svc); why != nil {
+func (a *app) vouchForVotes(ctx context.Context, svc api.Service, question string) (allAnswered bool, err error) {
+	why := askDevices(ctx, svc)
+	if why != nil {
 		a.notef("WARNING: a vote may wait elsewhere, since %s.", failureLine(why))
 	}
-	return a.confirm(ctx, question)
+	return why == nil, a.confirm(ctx, question)
 }

@@ -78,8 +78,10 @@ A vote that has not reached this device cannot be recovered, and signing over it
 freezes the log until the admins pardon you. So use a connected device, after
 every device at which you signed lately has been in touch.
 
-The key can sign at once. But it cannot vouch for a restored voucher's log until
-a change that it proposes, such as 'qmesh rotate', is accepted.`,
+The key can approve at once. Unless every device answers, it leaves the votes to
+the other admins until you propose a change, or approve a decided one again. It
+cannot vouch for a restored voucher's log until a change that it proposes, such
+as 'qmesh rotate', is accepted.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
@@ -90,7 +92,8 @@ a change that it proposes, such as 'qmesh rotate', is accepted.`,
 			if err != nil {
 				return err
 			}
-			if err := a.vouchForVotes(ctx, svc, "Has every vote made with this key reached this device?"); err != nil {
+			allAnswered, err := a.vouchForVotes(ctx, svc, "Has every vote made with this key reached this device?")
+			if err != nil {
 				return err
 			}
 			s := &sitting{app: a, svc: svc, key: key}
@@ -100,16 +103,20 @@ a change that it proposes, such as 'qmesh rotate', is accepted.`,
 			if err := checkRecoverable(ctx, svc); err != nil {
 				return err
 			}
+			var advice string
 			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {
 				session := s.begin(record, s.ledger)
 				a.printf("Took back %s from the mesh.", count(session.Adopted, "vote"))
 				s.forfeitUses(session) // even if it looks sound, as a snapshot does
-				session.MarkRecovered()
+				if session.MarkRecovered(); !allAnswered {
+					session.Abstain()
+				}
+				advice = afterRecovery(record)
 				return nil
 			})
 			if err == nil {
 				s.keepCheckpoint(ctx)
-				a.notef("%s", markedAdvice)
+				a.notef("%s", advice)
 			}
 			if kept != "" {
 				a.notef("The damaged record is kept as %s. Approve again whatever you had approved.", kept)
@@ -134,7 +141,7 @@ func (a *app) recoverDesk(ctx context.Context, svc api.Service, force bool) erro
 	if err := checkRecoverable(ctx, svc); err != nil && !force { // a desk cannot be carried to another device
 		return err
 	}
-	if err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {
+	if _, err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {
 		return err
 	}
 	if err := becomeOwner(a.state); err != nil {

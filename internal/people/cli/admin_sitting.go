@@ -49,6 +49,8 @@ type sitting struct {
 	unheard   []wire.Key
 	// isAgent is set in the agent itself.
 	isAgent bool
+	// awaited means that a restored voucher waits for this key.
+	awaited bool
 	// word holds the rejected changes that this key may vote ahead of.
 	word word
 	// force is the owner's word that a former quorum is to be closed even if a site is cut off.
@@ -209,7 +211,7 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Unheard: s.unheard, Sparing: s.hasAgent()}.Begin(l)
+	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Unheard: s.unheard, Sparing: s.hasAgent(), Awaited: s.awaited}.Begin(l)
 	s.word.give(session)
 	return session
 }

@@ -29,6 +29,32 @@ func (s *Signer) MarkRecovered() {
 	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: recovery, At: Lasting})
 }
 
+// abstention marks a recovered record whose forgotten votes may be on a device that has not answered. Any new vote could
+// then be evidence against the admin. It names no slot to approve or to sign an order, so the key still does both.
+var abstention = wire.Digest("abstains/1", 0)
+
+// Abstain follows MarkRecovered, and leaves the votes to the other admins until the owner says VoteAnyway, or they cannot do without it.
+func (s *Signer) Abstain() {
+	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: abstention, At: Lasting})
+}
+
+// Abstains reports whether the record bears that mark.
+func (r *Record) Abstains() bool { return r.Rejects(abstention) }
+
+// VoteAnyway ends the abstention. Only the owner may ask for that.
+func (s *Signer) VoteAnyway() { s.Record.undecide(abstention) }
+
+// mayLeaveToOthers reports whether the other admins could save an entry on this one's approval.
+// Where another recovered key has had to vote, too few sound ones may be left.
+func (s *Signer) mayLeaveToOthers(c *candidate) bool {
+	if n := s.Ledger.Node(c.Header.Hash()); n != nil && slices.ContainsFunc(n.Votes, func(v chain.Vote) bool { return v.Recovered() }) {
+		return false
+	}
+	a := c.parent.Roster.Authority()
+	approvable := c.parent.Header.Format >= chain.ApprovalFormat && !s.Frozen && !c.Header.Reseat
+	return approvable && 1 < a.K && a.K < len(a.Admins)
+}
+
 // unmark also drops the mark of an earlier release, which bore a date, and a second that called the date unsure.
 func (r *Record) unmark() {
 	r.undecide(recovery, wire.Digest("recovered/1", 1))
