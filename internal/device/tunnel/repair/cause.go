@@ -16,6 +16,8 @@ const (
 	leastQueue = 10 * time.Millisecond
 	// A queue counts as draining for peakTrips round trips after its peak, while it is a fifth shorter.
 	peakTrips = 3
+	// A queue counts up to longestQueue. The sender's clock says how long it is, and segments are held for that long.
+	longestQueue = 2 * time.Second
 	// forgetAfter of silence starts the measuring afresh.
 	forgetAfter = 2 * time.Minute
 )
@@ -51,7 +53,7 @@ func (q *queue) measure(now time.Duration, p Probe) {
 		return
 	}
 	q.base = min(q.base+(now-q.heardAt)/drift, delay)
-	q.last, q.heardAt, q.length = p, now, delay-q.base
+	q.last, q.heardAt, q.length = p, now, min(max(delay-q.base, 0), longestQueue)
 	if q.length >= q.peak || now-q.peakAt > peakTrips*p.Trip {
 		q.peak, q.peakAt = q.length, now
 	}

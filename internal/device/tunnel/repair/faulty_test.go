@@ -15,7 +15,7 @@ var faultyFor = flag.Duration("faulty", 0, "how `long` TestFaultyPeers goes on w
 // During an upload over a lossy line, the peer also sends altered parity, packets, probes and requests. Nothing may panic, or stay held.
 func TestFaultyPeers(t *testing.T) {
 	finds := &mangle.Finds{T: t}
-	finds.Run(0, 8, *faultyFor, func(seed uint64) {
+	finds.Run(470, 8, *faultyFor, func(seed uint64) {
 		defer finds.Recover(seed)
 		m := mangle.New(seed)
 		l, loss := newLine(t, time.Duration(40+m.Rand.IntN(600))*ms), m.Rand.Float64()/8
@@ -27,6 +27,7 @@ func TestFaultyPeers(t *testing.T) {
 			return m.Rand.Float64() < loss
 		}
 		l.upload(2000)
+		l.loses = func([]byte) bool { return false } // or its probes would go on
 		if l.wait(10 * time.Second); l.room.used.Load() != 0 || l.store.bytes > maxStored {
 			t.Errorf("seed %d: %d bytes are held, and %d stored", seed, l.room.used.Load(), l.store.bytes)
 		}
