@@ -49,8 +49,11 @@ type host struct {
 	private wire.PrivateKey
 	// certified, if set, is the key that its links show in place of its own.
 	certified *wire.PrivateKey
-	key       wire.Key
-	addr      netip.AddrPort
+	// wrap, if set, stands between its Mesh and its port.
+	wrap func(Port) Port
+	mux  *transport.Mux
+	key  wire.Key
+	addr netip.AddrPort
 
 	// These are under the lan's lock.
 	inbox      chan datagram // nil while it is off
@@ -113,8 +116,12 @@ func (h *host) start() {
 		config.Advertise = config.Hints[i].Addrs
 	}
 	mux, err := transport.Open(config)
+	var port Port = mux
+	if h.mux = mux; h.wrap != nil {
+		port = h.wrap(mux)
+	}
 	if err == nil {
-		h.Mesh, err = New(Config{Key: *cmp.Or(h.certified, &h.private), Port: mux, Packets: func() uint64 { return 0 }, View: current, Handler: h, Logger: slog.New(slog.DiscardHandler)})
+		h.Mesh, err = New(Config{Key: *cmp.Or(h.certified, &h.private), Port: port, Packets: func() uint64 { return 0 }, View: current, Handler: h, Logger: slog.New(slog.DiscardHandler)})
 	}
 	if err == nil {
 		err = h.Start()
@@ -126,7 +133,7 @@ func (h *host) start() {
 
 // stop says no goodbyes, since the socket closes first.
 func (h *host) stop() {
-	_ = h.cfg.Port.(*transport.Mux).Close()
+	_ = h.mux.Close()
 	_ = h.Close()
 }
 
