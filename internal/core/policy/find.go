@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -55,13 +56,16 @@ func Keyed(r *roster.Roster, text string) (found []Candidate) {
 		}
 		return nil
 	}
-	for key := range r.Keys() {
+	var start wire.Key
+	short := len(start.Short())
+	_, _ = hex.Decode(start[:], []byte(text[:short])) // it has matched startOfKey
+	for _, key := range r.AppendKeysLike(nil, start, 4*short) {
 		if key.Matches(text) {
 			m, _ := r.Member(key)
 			found = append(found, Candidate{m.Key, m.Name, m})
 		}
 	}
-	for gone := range r.AllRemoved() {
+	for _, gone := range r.RemovedLike(start) {
 		if gone.Key.Matches(text) {
 			found = append(found, Candidate{Key: gone.Key, Name: gone.Name})
 		}
@@ -88,10 +92,8 @@ func Candidates(r *roster.Roster, text string) (found []Candidate) {
 	if ok {
 		found = append(found, Candidate{m.Key, m.Name, m})
 	}
-	for gone := range r.RemovedAs(text) {
-		if gone.Name == text && text != "" {
-			found = append(found, Candidate{Key: gone.Key, Name: gone.Name})
-		}
+	for _, gone := range r.RemovedNamed(text) {
+		found = append(found, Candidate{Key: gone.Key, Name: gone.Name})
 	}
 	return found
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/gaissmai/bart"
@@ -28,16 +29,21 @@ type Move struct {
 // Moves compares two rosters for the subnets whose numbers more than one site routes, or has routed. The gravest come first.
 func Moves(before, after *roster.Roster) []Move {
 	was, now := newAssessment(before), newAssessment(after)
+	return movesAmong(was, now, newStir(was, now).members())
+}
+
+// movesAmong compares the contests of some members, each as it was and as it is.
+func movesAmong(was, now assessment, members iter.Seq2[*roster.Member, *roster.Member]) []Move {
 	shared := sharedSubnets(was, now)
 	if shared.Size() == 0 {
 		return nil
 	}
 	byKind, byText := map[[2]string][]*Move{}, map[string]*Move{}
-	for old, m := range mayMove(before, after) {
+	for old, m := range members {
 		kind := [2]string{was.kind(old), now.kind(m)}
 		if _, known := byKind[kind]; !known {
 			byKind[kind] = nil
-			for _, move := range compare(after, was.contest(old), now.contest(m), shared) {
+			for _, move := range compare(now.r, was.contest(old), now.contest(m), shared) {
 				byText[move.Text] = cmp.Or(byText[move.Text], &move)
 				byKind[kind] = append(byKind[kind], byText[move.Text])
 			}
@@ -55,28 +61,6 @@ func Moves(before, after *roster.Roster) []Move {
 		}
 	}
 	return append(grave, slight...)
-}
-
-// mayMove yields, as each was and as it is, the members of both rosters to whom addresses may mean something else.
-func mayMove(before, after *roster.Roster) iter.Seq2[*roster.Member, *roster.Member] {
-	changed := map[wire.Key]bool{}
-	for _, pair := range [][2]*roster.Roster{{before, after}, {after, before}} {
-		for key := range pair[1].Changed(pair[0]) {
-			changed[key] = true
-		}
-	}
-	everyone := !sameSubnets(before, after)
-	return func(yield func(old, m *roster.Member) bool) {
-		for key := range after.Keys() {
-			if !everyone && !changed[key] {
-				continue
-			}
-			m, _ := after.Member(key)
-			if old, ok := before.Member(key); ok && !yield(old, m) {
-				return
-			}
-		}
-	}
 }
 
 // MovesTogether returns the grave moves that two groups of changes make together, and neither makes alone.
@@ -120,7 +104,7 @@ func (s assessment) kind(m *roster.Member) string {
 	if s.named()[m.Key] || m.IsStandby() || len(m.Routes) > 0 {
 		return m.Name
 	}
-	return fmt.Sprint(m.Networks, m.Tags)
+	return strings.Join(m.Networks, " ") + "/" + strings.Join(m.Tags, " ")
 }
 
 func (s assessment) contest(m *roster.Member) *contest { return newOutlook(s.r, m).contest(s.claims) }
