@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/side"
 	"qmesh/internal/base/store"
@@ -46,6 +48,8 @@ type Daemon struct {
 	started   clock.Time
 	attention attention
 	side      side.Services
+	// longOrders has the fast path judge those, beside the port's reader.
+	longOrders errgroup.Group
 	// unlogged holds the events that wait to be written to the log.
 	unlogged chan []view.Event
 
@@ -166,6 +170,7 @@ func newDaemon(cfg Config, id store.Identity) *Daemon {
 	cfg.Clock = clock.Watch(cmp.Or[clock.Clock](cfg.Clock, clock.System{}))
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
 	d.inbox, d.side.Logger = newInbox(), cfg.Logger
+	d.longOrders.SetLimit(mostLongOrders)
 	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}
@@ -205,7 +210,7 @@ func (d *Daemon) openReplica() (err error) {
 	d.closers = append(d.closers, d.bars)
 	scope := chain.RememberOrders(wire.Scope{Log: invitation.Log})
 	d.fastPath = replica.NewFastPath(scope, d.publish)
-	d.fastPath.Note, d.bars.Written = d.noteBar, d.barsWritten
+	d.fastPath.Note, d.bars.Written = d.noteBars, d.barsWritten
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.cfg.Clock.Now()

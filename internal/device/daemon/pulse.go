@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"sync/atomic"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -36,7 +37,7 @@ func (d *Daemon) Pulse() {
 	}
 }
 
-// watchPulse counts a stall as a sleep, unless the daemon still hears orders. That closes the gate at once, and it stays closed until the device has synced.
+// watchPulse counts a stall as a sleep, unless the daemon still hears orders. That closes the gate at once, until the device has synced, or is seen to hear them again.
 func (d *Daemon) watchPulse(every, patience time.Duration) {
 	for {
 		select {
@@ -44,12 +45,25 @@ func (d *Daemon) watchPulse(every, patience time.Duration) {
 			return
 		case <-time.After(wait.Coalesced(every)):
 		}
+		var closedAt atomic.Pointer[view.View]
 		alarm := time.AfterFunc(patience, func() {
+			v := d.View()
 			d.watched().Stand(patience + view.WakeGap)
+			closedAt.Store(v)
 			d.cfg.Logger.Error("the daemon has stalled and may miss removals, so its tunnels are closed; restart it if this lasts")
 		})
 		pulsed := make(chan struct{})
-		overdue := time.AfterFunc(every, func() { d.putOff(alarm, every, patience, pulsed) })
+		overdue := time.AfterFunc(every, func() {
+			defer alarm.Stop()
+			d.whileAbreast(every, pulsed, func() {
+				if v := closedAt.Swap(nil); v != nil {
+					d.fastPath.Excuse(v.Slept, patience+view.WakeGap)
+					d.tunnel.ViewChanged()
+					d.cfg.Logger.Info("the daemon is still busy, but has every removal, so its tunnels are open again")
+				}
+				alarm.Reset(patience)
+			})
+		})
 		d.Pulse()
 		close(pulsed)
 		overdue.Stop()
@@ -57,13 +71,12 @@ func (d *Daemon) watchPulse(every, patience time.Duration) {
 	}
 }
 
-// putOff keeps an alarm from ringing while the fast path is seen to do without the replica. A stuck port or overlay holds it up too.
-func (d *Daemon) putOff(alarm *time.Timer, every, patience time.Duration, pulsed <-chan struct{}) {
-	defer alarm.Stop()
+// whileAbreast calls so each time that the fast path is seen to do without the replica, until the pulse. A stuck port or overlay holds it up too.
+func (d *Daemon) whileAbreast(every time.Duration, pulsed <-chan struct{}, so func()) {
 	for {
 		d.cfg.Clock.Now() // which only the replica reads on an idle device, and which takes a gap for a standstill
-		if d.mux.Route(d.View().Self); d.mesh.Abreast() && alarm.Stop() {
-			alarm.Reset(patience)
+		if d.mux.Route(d.View().Self); d.mesh.Abreast() {
+			so()
 		}
 		select {
 		case <-pulsed:

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
 )
 
 func TestAStalledDaemonClosesItsGateUntilItRunsAgain(t *testing.T) {
@@ -58,6 +59,15 @@ func TestAStalledReplicaClosesNoTunnelUntilARemovalIsMissed(t *testing.T) {
 	deaf.Store(true)
 	m.must(m.importAt(gateway, bytes.NewReader(m.order(m.org.Key("clinic-1-device-3")).Encode())))
 	m.await("the gate closes", func() bool { return !open() })
+
+	deaf.Store(false)
+	m.await("the gate opens with no help from the replica", open)
+	if !d.View().IsBarred(m.org.Key("clinic-1-device-3")) {
+		t.Error("it has opened without the removal that it missed")
+	}
+	if d.watched().Stand(view.WakeGap); open() {
+		t.Error("a later sleep is excused too")
+	}
 }
 
 // A skippingClock jumps ahead, as a clock does for a process that was stopped.

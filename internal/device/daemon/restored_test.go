@@ -97,7 +97,7 @@ func TestBarsThatOnlyTheRingHoldsKeepTheirSlotsThroughARestart(t *testing.T) {
 	d.db.Hold(errors.New("the disk is still full"))
 	m.must(d.openReplica())
 	for i := range store.KeptBars {
-		d.noteBar(wire.Key{byte(i >> 8), byte(i), 1})
+		d.noteBars([]wire.Key{{byte(i >> 8), byte(i), 1}})
 	}
 	_ = d.Close()
 	if !m.start(dir).View().IsBarred(stolen) {

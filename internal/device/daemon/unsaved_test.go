@@ -64,10 +64,7 @@ func TestADeviceThatCouldKeepOnlySomeBarsRestartsWithNoTunnels(t *testing.T) {
 	m.org.Fill(5, 1)
 	dir := m.install("clinic-1-device-1")
 	m.must(m.stop(m.start(dir)))
-	before, keys := m.database(dir), make([]wire.Key, store.KeptBars+1)
-	for i := range keys {
-		keys[i] = wire.Key{byte(i >> 8), byte(i), 1}
-	}
+	before, keys := m.database(dir), manyKeys(store.KeptBars+1)
 	d, err := open(Config{Dir: dir}, diskPatience)
 	m.must(errors.Join(err, d.flush(t.Context())))
 	m.spoilHead(dir)
@@ -76,8 +73,8 @@ func TestADeviceThatCouldKeepOnlySomeBarsRestartsWithNoTunnels(t *testing.T) {
 		t.Fatalf("the order gave %v", err)
 	}
 	_ = d.Close()
-	if late := d.unsaved.all(); len(late) != 1 {
-		t.Errorf("%d bars count as unsaved, and the disk lacks one", len(late))
+	if late := d.unsaved.all(); len(late) != len(keys) {
+		t.Errorf("%d bars count as unsaved, and the disk lacks %d", len(late), len(keys))
 	}
 	if m.overwrite(dir, before); !m.start(dir).View().Restored {
 		t.Error("it has forgotten a bar, and trusts its disk")
