@@ -20,13 +20,13 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 // Continue is Apply for the rest of an entry, whose earlier changes have made r.
 // A change of admins is measured from judges, the admins who sign that entry.
 func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, problems []error) {
-	next, problems = r.newDraft().applyAll(judges, changes)
+	next, problems = r.continueOnce(judges, changes)
 	return next, withoutClosings(problems, changes)
 }
 
 // Enter is Apply with every problem that the entry must note, including those that lose nothing.
 func (r *Roster) Enter(changes ...Change) (next *Roster, problems []error) {
-	return r.newDraft().applyAll(r.Authority(), changes)
+	return r.continueOnce(r.Authority(), changes)
 }
 
 // Replay is a quicker Apply for changes whose outcome is known: it reports whether they give the roster with a root.

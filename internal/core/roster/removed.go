@@ -128,7 +128,7 @@ func (r *Roster) Recalling(names map[wire.Key]string) *Roster {
 }
 
 // AllRemoved yields every key that a change has removed, and that is still Remembered.
-func (r *Roster) AllRemoved() iter.Seq[Removed] { return r.RemovedAs("") }
+func (r *Roster) AllRemoved() iter.Seq[Removed] { return r.removedAs("") }
 
 // RemovedDevice is Removed, less the WireGuard keys that went with their devices.
 func (r *Roster) RemovedDevice(key wire.Key) (Removed, bool) {
@@ -136,8 +136,8 @@ func (r *Roster) RemovedDevice(key wire.Key) (Removed, bool) {
 	return gone, ok && !gone.isTunnel()
 }
 
-// RemovedAs yields those of AllRemoved whose names end in some text.
-func (r *Roster) RemovedAs(ending string) iter.Seq[Removed] {
+// removedAs yields those of AllRemoved whose names end in some text.
+func (r *Roster) removedAs(ending string) iter.Seq[Removed] {
 	return func(yield func(Removed) bool) {
 		for c := range r.sets[removedSet].All() {
 			if !bytes.HasSuffix(c.Record, []byte(ending)) {
@@ -172,6 +172,9 @@ func (d *draft) bar(gone Removed) {
 // forgetNear cuts old records down to their fingerprints. It looks only near one place, whose leaf is being written anyway.
 func (d *draft) forgetNear(place uint64) {
 	const nearBits = 12
+	if !d.Forgets() {
+		return
+	}
 	var old [][]byte
 	for c := range d.sets[removedSet].Under(place, nearBits) {
 		if gone, serial, whole := readRemoved(c.Record); whole && serial+Remembered <= d.settings.Removals.Serial && !d.leftClosed(gone.Key) {

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
@@ -111,9 +113,10 @@ const carryThem = "Run this again at a connected device, or carry them there wit
 // completed returns the keys whose orders are complete, of those that a decision removes.
 // Barred names the devices whose orders the device completed, perhaps with signatures that came meanwhile.
 func (s *sitting) completed(d decision, barred []string) (keys []wire.Key) {
+	named := lists.Set(barred)
 	for _, item := range d.approve {
 		for _, key := range item.Change().Remove {
-			if slices.Contains(barred, s.ledger.Roster().Label(key)) || s.ledger.Barred(key) {
+			if s.ledger.Barred(key) || named[s.ledger.Roster().Label(key)] {
 				keys = append(keys, key)
 			}
 		}
@@ -137,7 +140,7 @@ func (s *sitting) followOrders(ctx context.Context, keys []wire.Key) {
 			}
 		}
 		device := s.ledger.Roster().Label(key)
-		if len(policy.Candidates(s.ledger.Roster(), device)) != 1 || len(policy.Candidates(s.view.Roster(), device)) != 1 { // a successor may take the name
+		if len(keys) >= roster.Remembered || s.mayMeanAnother(device) {
 			device = key.String()
 		}
 		s.notef("Follow the cut-off with 'qmesh receipts %s'.", device)
@@ -145,6 +148,12 @@ func (s *sitting) followOrders(ctx context.Context, keys []wire.Key) {
 	if !confirmed && !s.anyLinkAnswers(ctx) {
 		s.notef("WARNING: no other device answers, so these signatures may be on this one alone. %s", carryThem)
 	}
+}
+
+// mayMeanAnother reports whether a removed device's name is another's too, or may pass to a successor.
+func (s *sitting) mayMeanAnother(name string) bool {
+	adds := slices.ContainsFunc(s.view.Survey().Waiting, func(item signer.Item) bool { return len(item.Change().Add) > 0 })
+	return len(policy.Candidates(s.ledger.Roster(), name)) != 1 || adds && len(policy.Candidates(s.view.Roster(), name)) != 1
 }
 
 // signatures says in one line who has signed an item.
