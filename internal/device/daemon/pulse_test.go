@@ -65,7 +65,7 @@ func TestAStalledReplicaClosesNoTunnelUntilARemovalIsMissed(t *testing.T) {
 	if !d.View().IsBarred(m.org.Key("clinic-1-device-3")) {
 		t.Error("it has opened without the removal that it missed")
 	}
-	if d.watched().Stand(view.WakeGap); open() {
+	if d.watched().Stand(2 * view.WakeGap); open() {
 		t.Error("a later sleep is excused too")
 	}
 }
