@@ -73,6 +73,7 @@ phone-91,gateway,annex,Jonas Bérg (30077)
 		return "[02:10] " + admin + ":\n" + m.Gateway.Qmesh("order", "phone-17", "--by", admin) + "\nThanks"
 	}
 	first := text("admin1")
+	tab.Miss("in touch with the other sites")
 	rig.PasteOnPage(tab, "see you at ten")
 	tab.See("was not accepted", "no line that starts with qmesh-order")
 	rig.PasteOnPage(tab, first[:len(first)-20])
