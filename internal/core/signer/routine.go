@@ -40,7 +40,7 @@ func (i Item) Urgent(l *chain.Ledger) bool {
 func (s *Session) routine(asked func(Item) bool) (covered []Item, exceptions []Exception) {
 	sit := s.Survey()
 	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, lists.Filter(sit.Waiting, asked)), s.approvedItems()
-	retirements := lists.Filter(sit.Waiting, func(item Item) bool { return len(item.Change().DropAdmins) > 0 && (!item.Rejected || item.Settled()) })
+	retirements := lists.Filter(sit.Waiting, Item.retires)
 	for _, item := range sit.Waiting {
 		if !asked(item) {
 			if item.competes() && !item.Approved && !item.Settled() {
@@ -111,6 +111,9 @@ func (i Item) signers() []string {
 	}
 	return slices.Compact(slices.Sorted(slices.Values(signers)))
 }
+
+// retires reports whether an item would retire an admin, and the owner has not ruled that out.
+func (i Item) retires() bool { return len(i.Change().DropAdmins) > 0 && (!i.Rejected || i.Settled()) }
 
 // onlyRetiring returns the backers of an undecided item, if some other items would retire them all. A key that may be stolen backs nothing in bulk.
 // But a thief can propose retirements too, and must not hold a removal up. So against that, one other admin's word is too little.

@@ -81,6 +81,7 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 	beside = others(beside, &c, func(o *roster.Change) bool {
 		return o.Format != 0 || changesVouchers(o) || slices.ContainsFunc(o.Remove, s.mayVouch)
 	})
+	beside = s.withoutAThiefsRemovals(beside)
 	own, _ := s.Tip.Roster.Apply(lists.Filter(plain(s.wanted(s.Tip)), func(o roster.Change) bool { return ID(&o) != ID(&c) && !o.Reseat })...)
 	stages, lost := []*roster.Roster{own}, lists.Set(c.Remove)
 	for _, item := range beside {
@@ -114,6 +115,15 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 		}
 	}
 	return seals
+}
+
+// withoutAThiefsRemovals leaves out of some items the removals that only keys which are being retired have signed.
+func (s *Session) withoutAThiefsRemovals(items []Item) []Item {
+	sit := s.Survey()
+	retirements := lists.Filter(sit.Waiting, Item.retires)
+	return lists.Filter(items, func(item Item) bool {
+		return !new(item.Change()).OnlyRemoves() || len(s.onlyRetiring(item, sit.Convicted, retirements)) == 0
+	})
 }
 
 // earliest returns the rosters on which a change lands if nothing behind it goes first: after all that is
