@@ -1,6 +1,6 @@
 // Package delegation carries delegates' requests to the admins' agents, and gathers their approvals.
 // A request takes no place in the log's queue until a quorum has approved it, so a delegate cannot hold that up.
-// Nothing here is stored: a request that is lost was never confirmed, and can be made again. The package is pure.
+// No request is stored: a request that is lost was never confirmed, and can be made again. The package is pure.
 package delegation
 
 import (
@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 )
 
@@ -54,8 +55,13 @@ type Host interface {
 	Send(to wire.Key, r Request)
 	// Changed is told of each new request, and again once a quorum has approved it.
 	Changed(r Request)
-	// Dismissed reports whether an admin has dismissed a report on the request, or its delegate has withdrawn it. Call Review when that may have changed.
+	// Dismissed reports whether an admin has dismissed the request or a report on it, or its delegate has withdrawn it. Call Review when that may have changed.
 	Dismissed(r Request) bool
+	// KeepDismissal stores one that names the request itself, and SendDismissal sends whatever has ended a request.
+	KeepDismissal(r Request, d reports.Dismissal)
+	SendDismissal(to wire.Key, r Request)
+	// Took is told of a request that is not open here, and whose uses are gone.
+	Took(c *roster.Change)
 }
 
 type posting struct {
@@ -67,12 +73,16 @@ type posting struct {
 type Board struct {
 	host Host
 	open []*posting // oldest first
+	// ended holds the dismissed ones for as long as they may be open elsewhere.
+	ended []*posting
+	// last holds each delegate's request with the highest uses.
+	last map[wire.Key]*roster.Change
 	// taken holds the uses of every request so far, so that a delegation's total also bounds its traffic.
 	taken []roster.Uses
 }
 
 // NewBoard returns an empty one.
-func NewBoard(host Host) *Board { return &Board{host: host} }
+func NewBoard(host Host) *Board { return &Board{host: host, last: map[wire.Key]*roster.Change{}} }
 
 // Open returns the requests that are not in the accepted log, oldest first.
 func (b *Board) Open() (open []Request) {
@@ -90,13 +100,23 @@ func (b *Board) stands(p *posting) bool {
 // Receive takes a request or approvals from a member, and passes on what is new.
 func (b *Board) Receive(now time.Duration, from wire.Key, in Request) error {
 	news := Request{Tally: chain.Tally{Change: in.Tally.Change}}
-	i := slices.IndexFunc(b.open, func(p *posting) bool { return p.Tally.Change == in.Tally.Change })
+	if i := indexOf(b.ended, in.Tally.Change); i >= 0 {
+		b.host.SendDismissal(from, b.ended[i].Request)
+		return errDismissed
+	}
+	i := indexOf(b.open, in.Tally.Change)
 	if i < 0 {
-		if err := b.admit(in); err != nil {
+		if err := b.admit(now, from, in); err != nil {
 			return err
 		}
 		news.Change, i = in.Change, len(b.open)
-		b.open, b.taken = append(b.open, &posting{news, now, now + firstRepeat}), append(b.taken, in.Change.Uses())
+		b.open = append(b.open, &posting{news, now, now + firstRepeat})
+		b.take(in.Change)
+	} else if b.supersedes(in.Change, b.open[i].Change) {
+		b.take(in.Change)
+		b.host.Took(in.Change)
+		b.open = slices.Delete(b.open, i, i+1)
+		return nil
 	}
 	p := b.open[i]
 	fresh, err := b.host.Ledger().FreshApprovals(p.Tally, in.Tally)
@@ -114,7 +134,28 @@ func (b *Board) Receive(now time.Duration, from wire.Key, in Request) error {
 	return err
 }
 
-func (b *Board) admit(in Request) error {
+func indexOf(postings []*posting, id wire.Hash) int {
+	return slices.IndexFunc(postings, func(p *posting) bool { return p.Tally.Change == id })
+}
+
+func (b *Board) take(c *roster.Change) {
+	b.taken = append(b.taken, c.Uses())
+	if last := b.last[c.Warrant.Key]; last == nil || last.Warrant.Delegation != c.Warrant.Delegation || c.Uses().End > last.Uses().End {
+		b.last[c.Warrant.Key] = c
+	}
+}
+
+// supersedes reports whether a change proves that the maker of a request had forgotten it, as after a restore: it is older, and its uses go as far.
+func (b *Board) supersedes(older, request *roster.Change) bool {
+	if older == nil || older.Warrant == nil || older.Warrant.Delegation != request.Warrant.Delegation {
+		return false
+	}
+	return older.Made < request.Made && older.Uses().End > request.Uses().First && b.host.Ledger().Roster().CheckWarrant(older) == nil
+}
+
+var errDismissed = fmt.Errorf("%w: an admin has dismissed that request, or it was withdrawn", wire.ErrReplayed)
+
+func (b *Board) admit(now time.Duration, from wire.Key, in Request) error {
 	c, r := in.Change, b.host.Ledger().Roster()
 	if c == nil {
 		return fmt.Errorf("%w: request %s is not open here", chain.ErrMissing, in.Tally.Change.Short())
@@ -130,14 +171,21 @@ func (b *Board) admit(in Request) error {
 		return alike && p.Change.Warrant.Key == c.Warrant.Key && !p.InForce(b.host.Ledger()) && b.stands(p)
 	}
 	if slices.ContainsFunc(b.taken, c.Uses().Overlaps) {
+		// The sender is answered with the proof, under the id of its own request.
+		if last := b.last[c.Warrant.Key]; b.supersedes(last, c) && r.CheckWarrant(c) == nil {
+			b.host.Send(from, Request{last, chain.Tally{Change: in.Tally.Change}})
+			return fmt.Errorf("%w: an earlier request, which its sender has forgotten, has taken the same uses", roster.ErrUndelegated)
+		}
 		return fmt.Errorf("%w: an earlier request has taken the same uses", wire.ErrReplayed)
 	}
 	switch err := cmp.Or(CheckSize(c), r.CheckWarrant(c)); {
 	case err != nil: // first, since a removal that meets the quota is reported
 		return err
 	case b.host.Dismissed(in):
-		b.taken = append(b.taken, c.Uses())
-		return fmt.Errorf("%w: an admin has dismissed that request, or it was withdrawn", wire.ErrReplayed)
+		b.take(c)
+		b.ended = append(b.ended, &posting{Request: in, arrived: now})
+		b.host.SendDismissal(from, in)
+		return errDismissed
 	case len(lists.Filter(b.open, own)) >= Quota:
 		return fmt.Errorf("%w: %d of this delegate's requests are open, which is the most", chain.ErrQuota, Quota)
 	}
@@ -145,15 +193,42 @@ func (b *Board) admit(in Request) error {
 }
 
 // Review ends the requests that are dismissed, so that no agent sees them and no neighbour is sent them.
+// A neighbour may hold a request and have missed the report on it, so each is told.
 func (b *Board) Review() {
-	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return b.host.Dismissed(p.Request) })
+	for _, p := range lists.Filter(b.open, func(p *posting) bool { return b.host.Dismissed(p.Request) }) {
+		b.open, b.ended = lists.Without(b.open, []*posting{p}), append(b.ended, p)
+		for _, peer := range b.host.Links() {
+			b.host.SendDismissal(peer, p.Request)
+		}
+	}
+}
+
+// Dismiss ends the open request that a dismissal names, if there is one. Any admin may sign that, and so may the request's delegate.
+func (b *Board) Dismiss(d reports.Dismissal) error {
+	i, l := indexOf(b.open, d.Report), b.host.Ledger()
+	if i < 0 {
+		return nil
+	}
+	r := b.open[i].Request
+	if d.Admin != r.Change.Warrant.Key && !l.Roster().Authority().IsAdmin(d.Admin) {
+		return fmt.Errorf("%w: only an admin or %s can end that request", wire.ErrForged, r.Change.Warrant.Name)
+	}
+	if err := d.Verify(l.Scope()); err != nil {
+		return err
+	}
+	b.host.KeepDismissal(r, d)
+	b.Review()
+	return nil
 }
 
 // Taken returns the uses that no new request may have, besides those that the log has spent.
 func (b *Board) Taken() []roster.Uses { return b.taken }
 
-// LinkUp sends a new neighbour the open requests.
+// LinkUp sends a new neighbour the open requests, and the dismissals of those that it may still hold.
 func (b *Board) LinkUp(peer wire.Key) {
+	for _, p := range b.ended {
+		b.host.SendDismissal(peer, p.Request)
+	}
 	for _, r := range b.Open() {
 		b.host.Send(peer, r)
 	}
@@ -162,6 +237,7 @@ func (b *Board) LinkUp(peer wire.Key) {
 // Step does whatever is due, and returns when it next has work.
 func (b *Board) Step(now time.Duration) time.Duration {
 	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return now >= p.arrived+roster.RequestLifetime || !b.stands(p) })
+	b.ended = slices.DeleteFunc(b.ended, func(p *posting) bool { return now >= p.arrived+roster.RequestLifetime })
 	wake := pace.Never
 	for _, p := range b.open {
 		if now >= p.repeatAt {

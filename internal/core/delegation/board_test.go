@@ -3,6 +3,7 @@ package delegation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 )
 
@@ -22,6 +24,8 @@ type device struct {
 	sent   map[wire.Key][]Request
 	// dismissed is the id of a request.
 	dismissed wire.Hash
+	// told lists those who were sent a dismissal.
+	told []wire.Key
 }
 
 var (
@@ -35,7 +39,11 @@ func (d *device) Followed() []wire.Key        { return []wire.Key{feed} }
 func (d *device) Send(to wire.Key, r Request) { d.sent[to] = append(d.sent[to], r) }
 func (d *device) Changed(Request)             {}
 
-func (d *device) Dismissed(r Request) bool { return r.Tally.Change == d.dismissed }
+func (d *device) Took(*roster.Change) {}
+
+func (d *device) Dismissed(r Request) bool                     { return r.Tally.Change == d.dismissed }
+func (d *device) KeepDismissal(r Request, _ reports.Dismissal) { d.dismissed = r.Tally.Change }
+func (d *device) SendDismissal(to wire.Key, _ Request)         { d.told = append(d.told, to) }
 
 func newDevice() *device {
 	org := chaintest.New(chaintest.Spec{Admins: 3, Devices: chaintest.Clinics(2, 2), Extra: []roster.Change{chaintest.Delegate(50, noon.Add(time.Hour))}})
@@ -160,5 +168,61 @@ func TestARemovalIsShownUntilItIsReportedOrInForce(t *testing.T) {
 	}
 	if _, inForce := r.Unreported(d.ledger, nil); reported || inForce {
 		t.Error("it is shown twice, or after it is done")
+	}
+}
+
+func TestWhoeverMayHoldADismissedRequestIsTold(t *testing.T) {
+	d := newDevice()
+	r := d.request(0, "")
+	dismiss := func(by wire.Signer) error {
+		dismissal, _ := reports.Dismiss(d.org.Scope, by, r.Tally.Change)
+		return d.Dismiss(dismissal)
+	}
+	if err := d.Receive(0, source, r); err != nil {
+		t.Fatal(err)
+	}
+	if err := dismiss(d.org.Signer("clinic-1-device-1")); !errors.Is(err, wire.ErrForged) || len(d.Open()) != 1 {
+		t.Errorf("a member's dismissal: %v", err)
+	}
+	if err := d.Dismiss(reports.Dismissal{Report: r.Tally.Change, Admin: d.org.Admins[0].Public()}); !errors.Is(err, wire.ErrForged) {
+		t.Errorf("an unsigned dismissal: %v", err)
+	}
+	if err := dismiss(d.org.Admins[0]); err != nil || len(d.Open()) > 0 {
+		t.Errorf("an admin's dismissal: %v", err)
+	}
+	returning := wire.Key{4}
+	d.LinkUp(returning)
+	_ = d.Receive(0, source, Request{Tally: r.Tally})
+	d.Board = NewBoard(d)
+	_ = d.Receive(0, source, r)
+	if want := []wire.Key{feed, spare, returning, source, source}; !slices.Equal(d.told, want) {
+		t.Errorf("it told %v, want %v", d.told, want)
+	}
+}
+
+func TestARestoredDelegateLearnsWhichUsesAreGone(t *testing.T) {
+	hub, desk := newDevice(), newDevice()
+	for use := range 3 {
+		if err := hub.Receive(0, source, hub.request(use, "")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hub.Step(roster.RequestLifetime)
+	again := of(chaintest.Warrant(hub.ledger.Roster(), roster.Change{Remove: []wire.Key{{9}}}, 0, noon.Add(20*time.Minute)))
+	if err := desk.Receive(0, source, again); err != nil {
+		t.Fatal(err)
+	}
+	if err := hub.Receive(roster.RequestLifetime, source, again); err == nil || len(hub.sent[source]) != 1 {
+		t.Fatalf("the hub says %v, and answers %+v", err, hub.sent[source])
+	}
+	answer := hub.sent[source][0]
+	forged := *answer.Change
+	forged.Reason = "altered"
+	if _ = desk.Receive(0, feed, Request{&forged, answer.Tally}); len(desk.Open()) != 1 {
+		t.Fatal("a forged answer ends a request")
+	}
+	_ = desk.Receive(0, feed, answer)
+	if g, _ := desk.ledger.Roster().Delegation(chaintest.Helpdesk.Public()); len(desk.Open()) > 0 || g.NextUse(desk.Taken()...) != 3 {
+		t.Errorf("%d are open, and %v are taken", len(desk.Open()), desk.Taken())
 	}
 }

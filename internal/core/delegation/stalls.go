@@ -16,16 +16,18 @@ func (r Request) Asked() string {
 	return fmt.Sprintf("%s asked for this in request %s", r.Change.Warrant.Name, r.Tally.Change.Short())
 }
 
-// DismissedIn reports whether an admin has called a report on the request a false alarm. That ends the whole request.
-func (r Request) DismissedIn(b *reports.Book) bool {
+// DismissedIn returns a report on the request that an admin has called a false alarm, with the dismissal. That ends the whole request.
+func (r Request) DismissedIn(b *reports.Book) (_ reports.Message, dismissed bool) {
 	asked := r.Asked()
-	return slices.ContainsFunc(r.Change.Remove, func(key wire.Key) bool {
+	for _, key := range r.Change.Remove {
 		all, dismissals := b.About(key)
-		return slices.ContainsFunc(all, func(report reports.Report) bool {
-			closes := func(d reports.Dismissal) bool { return d.Report == report.Claim.ID() }
-			return strings.HasPrefix(report.Claim.Reason, asked) && slices.ContainsFunc(dismissals, closes)
-		})
-	})
+		for _, report := range lists.Filter(all, func(report reports.Report) bool { return strings.HasPrefix(report.Claim.Reason, asked) }) {
+			if closing := lists.Filter(dismissals, func(d reports.Dismissal) bool { return d.Report == report.Claim.ID() }); len(closing) > 0 {
+				return reports.Message{Reports: []reports.Report{report}, Dismissals: closing}, true
+			}
+		}
+	}
+	return reports.Message{}, false
 }
 
 const withdraws = "withdraws request "
@@ -34,11 +36,11 @@ const withdraws = "withdraws request "
 // An alert has no other field in which to name them.
 func Withdrawal(ids []string) string { return withdraws + strings.Join(ids, ",") + " " }
 
-// WithdrawnBy reports whether an alert ends the request.
-func (r Request) WithdrawnBy(w Word) bool {
+// Withdraws reports whether the alert ends a delegate's request.
+func (w Word) Withdraws(delegate wire.Key, request wire.Hash) bool {
 	rest, withdrawal := strings.CutPrefix(w.Text, withdraws)
 	ids, _, _ := strings.Cut(rest, " ")
-	return withdrawal && w.Delegate == r.Change.Warrant.Key && slices.Contains(strings.Split(ids, ","), r.Tally.Change.Short())
+	return withdrawal && w.Delegate == delegate && slices.Contains(strings.Split(ids, ","), request.Short())
 }
 
 // Uncut returns the devices that the request removes, and that are not cut off yet.

@@ -30,7 +30,7 @@ func (h boardHost) Followed() (peers []wire.Key) {
 }
 
 func (h boardHost) Send(to wire.Key, request delegation.Request) {
-	if h.r.v.member(to) {
+	if to != h.r.self && h.r.v.member(to) {
 		h.r.send(to, VoucherMessage{Request: &request}.Frame())
 	}
 }
@@ -43,8 +43,11 @@ func (h boardHost) Changed(request delegation.Request) {
 }
 
 func (h boardHost) Dismissed(request delegation.Request) bool {
-	return h.r.v.book != nil && request.DismissedIn(h.r.v.book) || slices.ContainsFunc(h.r.Alerts(), request.WithdrawnBy)
+	_, dismissed := h.dismissal(request)
+	return dismissed || h.r.TakenBack(request.Change.Warrant.Key, request.Tally.Change)
 }
+
+func (h boardHost) Took(c *roster.Change) { h.r.noteUses(c) }
 
 func (h boardHost) SendAlert(to wire.Key, a delegation.Alert) {
 	if h.r.v.member(to) {

@@ -143,7 +143,7 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 	}
 	switch {
 	case m.Reports != nil && v.book != nil:
-		return v.book.Receive(from, *m.Reports)
+		return v.receiveReports(from, *m.Reports)
 	case !v.r.known(from):
 		return fmt.Errorf("%w: a pass opens only the log and the reports", wire.ErrStranger)
 	case m.Seal != nil:

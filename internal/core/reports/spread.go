@@ -26,6 +26,14 @@ type Message struct {
 
 func (m Message) empty() bool { return len(m.Reports)+len(m.Dismissals) == 0 }
 
+// CheckSize refuses a message that would cause too much work.
+func (m Message) CheckSize() error {
+	if max(len(m.Reports), len(m.Dismissals)) > maxList {
+		return fmt.Errorf("%w: a message holds at most %d reports", wire.ErrOversized, maxList)
+	}
+	return nil
+}
+
 // A repeat says when a link next gets the open reports.
 type repeat struct {
 	at, wait time.Duration
@@ -36,8 +44,8 @@ type repeat struct {
 // Receive takes a message from a member, passes on what is new, and returns the first refusal.
 // A peer that sends a dismissed report is sent the dismissal.
 func (b *Book) Receive(from wire.Key, m Message) (refusal error) {
-	if max(len(m.Reports), len(m.Dismissals)) > maxList {
-		return fmt.Errorf("%w: a message holds at most %d reports", wire.ErrOversized, maxList)
+	if err := m.CheckSize(); err != nil {
+		return err
 	}
 	var news, answer Message
 	for _, r := range m.Reports {

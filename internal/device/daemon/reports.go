@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
@@ -95,15 +96,17 @@ func (d *Daemon) reportIf(ctx context.Context, q api.ReportQuery, admit func(dev
 
 // Dismiss implements api.Service.
 func (d *Daemon) Dismiss(ctx context.Context, dismissal reports.Dismissal) error {
-	return d.withReports(ctx, func(b *reports.Book, _ clock.Time) error {
-		return b.Receive(d.View().Self, reports.Message{Dismissals: []reports.Dismissal{dismissal}})
-	})
+	return d.changeReports(ctx, func(r *replica.Replica, now clock.Time) error { return r.Dismiss(now, dismissal) })
 }
 
 func (d *Daemon) withReports(ctx context.Context, change func(*reports.Book, clock.Time) error) error {
-	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) {
-		return none, r.Reports(now, func(b *reports.Book) error { return change(b, now) })
+	return d.changeReports(ctx, func(r *replica.Replica, now clock.Time) error {
+		return r.Reports(now, func(b *reports.Book) error { return change(b, now) })
 	})
+}
+
+func (d *Daemon) changeReports(ctx context.Context, change func(*replica.Replica, clock.Time) error) error {
+	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) { return none, change(r, now) })
 	if err != nil {
 		return err
 	}
@@ -139,9 +142,11 @@ func (d *Daemon) Granted(context.Context) ([]api.Report, error) {
 func (d *Daemon) holdsReport(asker wire.Key, report reportState) (held bool) {
 	if _, member := d.View().Member(asker); member {
 		d.step(func(r *replica.Replica, now clock.Time) {
+			requests, _ := r.Requests()
 			_ = r.Reports(now, func(b *reports.Book) error { // with no book it cannot say
 				if held = b.Holds(report.id); report.closed {
-					held = !slices.ContainsFunc(b.Waiting(), func(open reports.Report) bool { return open.Claim.ID() == report.id })
+					held = !slices.ContainsFunc(b.Waiting(), func(open reports.Report) bool { return open.Claim.ID() == report.id }) &&
+						!slices.ContainsFunc(requests, func(open delegation.Request) bool { return open.Tally.Change == report.id })
 				}
 				return nil
 			})
@@ -152,11 +157,5 @@ func (d *Daemon) holdsReport(asker wire.Key, report reportState) (held bool) {
 
 // Spared implements api.Service.
 func (d *Daemon) Spared(_ context.Context, admin wire.Key) ([]wire.Key, error) {
-	return ask(d, func(r *replica.Replica, now clock.Time) (devices []wire.Key, err error) {
-		err = r.Reports(now, func(b *reports.Book) error {
-			devices = b.Spared(admin)
-			return nil
-		})
-		return devices, err
-	})
+	return ask(d, func(r *replica.Replica, now clock.Time) ([]wire.Key, error) { return r.Spared(now, admin) })
 }

@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/notify"
@@ -39,6 +40,9 @@ var errTakesItsTurn = errors.New("earlier reports are still open")
 // A stall is one device in a delegate's request.
 type stall struct {
 	Device wire.Key `json:"device"`
+	// Delegate and Request are zero if the previous release stored it.
+	Delegate wire.Key  `json:"delegate,omitzero"`
+	Request  wire.Hash `json:"request,omitzero"`
 	// Asked starts the report's reason, and names the request.
 	Asked  string    `json:"asked"`
 	Reason string    `json:"reason"`
@@ -88,7 +92,10 @@ func (d *Daemon) watchRemoval(r delegation.Request, refused bool) {
 		patience = 0
 	}
 	d.watchStalls(lists.Map(r.Change.Remove, func(key wire.Key) stall {
-		return stall{Device: key, Asked: r.Asked(), Reason: r.Change.Reason, Due: time.Now().Add(patience), Owner: new(d.ownerOf(key)), Refused: refused}
+		return stall{
+			Device: key, Delegate: r.Change.Warrant.Key, Request: r.Tally.Change, Asked: r.Asked(), Reason: r.Change.Reason,
+			Due: time.Now().Add(patience), Owner: new(d.ownerOf(key)), Refused: refused,
+		}
 	})...)
 }
 
@@ -152,8 +159,12 @@ func (s *stalls) due(v *view.View, reported []stall) (overdue []stall, more bool
 	return lists.Filter(s.watched, func(w stall) bool { return time.Now().After(w.Due) }), s.running
 }
 
-// reportStall files a report, unless some device has filed one on the same request and device.
+// reportStall files a report, unless some device has filed one on the same request and device, or the whole request was taken back.
 func (d *Daemon) reportStall(w stall, behind []stall) error {
+	takenBack, err := ask(d, func(r *replica.Replica, _ clock.Time) (bool, error) { return r.TakenBack(w.Delegate, w.Request), nil })
+	if takenBack || err != nil {
+		return err
+	}
 	following := lists.Map(behind, func(o stall) string { return d.View().Roster.Label(o.Device) })
 	return d.withReports(context.Background(), func(b *reports.Book, now clock.Time) error {
 		if all, _ := b.About(w.Device); slices.ContainsFunc(all, w.tells) {

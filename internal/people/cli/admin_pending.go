@@ -60,9 +60,19 @@ anything that would keep your key from voting.`,
 			}
 			sit.Notes = append(stalled, sit.Notes...)
 			waiting := sit.Waiting
+			requests, err := requestsOutside(ctx, svc, l, waiting)
+			if err != nil {
+				return err
+			}
 			if len(ids) > 0 {
+				requests, changes = requestsAmong(requests, changes)
 				if sit.Waiting, err = findItems(waiting, changes); err != nil {
 					return err
+				}
+			}
+			for _, r := range requests {
+				if len(ids) > 0 || !r.Change.OnlyAsksToRemove() { // a removal has its report or its warning
+					sit.Notes = append(sit.Notes, describeRequest(l, r, len(ids) > 0))
 				}
 			}
 			sit = removalsFirst(sit)

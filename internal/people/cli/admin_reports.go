@@ -104,10 +104,14 @@ func (s *sitting) approveRequests(ctx context.Context, ids []string) (others []s
 	return others, err
 }
 
-// rejectReports dismisses each report among ids, once it has taken back this admin's signature on the removal. It returns the other ids.
+// rejectReports dismisses each report among ids, once it has taken back this admin's signature on the removal, and each open request.
+// It returns the other ids.
 func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []string, err error) {
 	named, others, err := findReports(ctx, s.svc, ids)
-	if len(named) == 0 {
+	if err == nil {
+		others, err = s.rejectRequests(ctx, others)
+	}
+	if len(named) == 0 || err != nil {
 		return others, err
 	}
 	var d decision

@@ -55,7 +55,11 @@ func (o *rollout) runWaiting(ctx context.Context) error {
 	if err = cmp.Or(err, o.refresh(ctx)); err != nil {
 		return err
 	}
-	roll := callRoll(o.view.Roster(), in, gathered)
+	outside, err := o.outside(ctx)
+	if err != nil {
+		return err
+	}
+	roll := callRoll(o.view.Roster(), outside, in, gathered)
 	o.slips = roll.slips
 	for _, line := range roll.lines() {
 		o.notef("%s", line)
@@ -188,7 +192,26 @@ func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 	if !item.AddsByCode() || item.Decided || item.Stage == signer.Saved {
 		return nil
 	}
-	added := item.Change().Add
+	shared, unheard, err := s.findRivals(ctx, item.Change().Add)
+	if err != nil {
+		s.notef("WARNING: the codes in %s were not checked: %s.", item.ID, failureLine(err))
+		return ctx.Err()
+	}
+	if len(unheard) > 0 {
+		s.notef("WARNING: no hub holds a request under a code from %s. Check %s with 'qmesh add --csv FILE --waiting'.", someOf(unheard, 20), item.ID)
+	}
+	return errRivalled(shared, item.ID)
+}
+
+func errRivalled(shared []string, id string) error {
+	if len(shared) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a second key has used the code of %s; run 'qmesh reject %s', and have the rest proposed again", someOf(shared, 20), id)
+}
+
+// findRivals names the devices whose codes a second key has used, and those of which no hub has heard.
+func (s *sitting) findRivals(ctx context.Context, added []roster.Member) (shared, unheard []string, _ error) {
 	var q enrol.Query
 	codes := map[wire.Key]enrol.Ticket{}
 	for _, m := range added {
@@ -200,8 +223,7 @@ func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 	}
 	gathered, err := s.gather(ctx, q)
 	if err != nil {
-		s.notef("WARNING: the codes in %s were not checked: %s.", item.ID, failureLine(err))
-		return ctx.Err()
+		return nil, nil, err
 	}
 	rivalled, heard := map[wire.Key]bool{}, map[wire.Key]bool{}
 	hasRival := func(key wire.Key, t enrol.Ticket) bool {
@@ -217,7 +239,6 @@ func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 			}
 		}
 	}
-	var shared, unheard []string
 	for _, m := range added {
 		if rivalled[m.Key] {
 			shared = append(shared, m.Name)
@@ -225,11 +246,5 @@ func (s *sitting) checkRivals(ctx context.Context, item signer.Item) error {
 			unheard = append(unheard, m.Name)
 		}
 	}
-	if len(unheard) > 0 {
-		s.notef("WARNING: no hub holds a request under a code from %s. Check %s with 'qmesh add --csv FILE --waiting'.", someOf(unheard, 20), item.ID)
-	}
-	if len(shared) > 0 {
-		return fmt.Errorf("a second key has used the code of %s; run 'qmesh reject %s', and have the rest proposed again", someOf(shared, 20), item.ID)
-	}
-	return nil
+	return shared, unheard, nil
 }

@@ -24,8 +24,8 @@ type codeRoll struct {
 	heldBack []string
 }
 
-// callRoll takes the membership as it will be after all that this admin has approved.
-func callRoll(r *roster.Roster, in codedInventory, gathered api.Gathered) codeRoll {
+// callRoll takes the membership as it will be after all that this admin has approved, and the delegates' requests that are outside the queue.
+func callRoll(r *roster.Roster, outside []roster.Change, in codedInventory, gathered api.Gathered) codeRoll {
 	roll := codeRoll{slips: map[int]enrol.Slip{}}
 	uses := keyUses{map[wire.Key]int{}, map[wire.TunnelKey]int{}}
 	for _, ticket := range in.tickets {
@@ -43,7 +43,7 @@ func callRoll(r *roster.Roster, in codedInventory, gathered api.Gathered) codeRo
 		case !row.ByCode():
 			roll.ready = append(roll.ready, row)
 		case len(users) > 1:
-			roll.holdBack(row, rivalry(r, users, slips))
+			roll.holdBack(row, rivalry(r, outside, users, slips))
 		case len(slips) == 1:
 			if doubt := doubtAbout(r, row, slips[0], uses); doubt != "" {
 				roll.holdBack(row, doubt)
@@ -78,7 +78,7 @@ func describeSlip(s enrol.Slip) string {
 	return fmt.Sprintf("%s (calling itself %s)", s.Key.Short(), s.Name)
 }
 
-func rivalry(r *roster.Roster, users []wire.Key, slips []enrol.Slip) string {
+func rivalry(r *roster.Roster, outside []roster.Change, users []wire.Key, slips []enrol.Slip) string {
 	described := lists.Map(users, func(key wire.Key) string {
 		if i := slices.IndexFunc(slips, func(s enrol.Slip) bool { return s.Key == key }); i >= 0 {
 			return describeSlip(slips[i])
@@ -88,6 +88,11 @@ func rivalry(r *roster.Roster, users []wire.Key, slips []enrol.Slip) string {
 	text := fmt.Sprintf("%d keys have used its code: %s. ", len(users), strings.Join(described, " and "))
 	if i := slices.IndexFunc(users, r.Has); i >= 0 {
 		return text + fmt.Sprintf("%s IS APPROVED ALREADY. Unless the real machine shows that key, reject the change that adds it, or remove it", users[i].Short())
+	}
+	for _, c := range outside {
+		if i := slices.IndexFunc(c.Add, func(m roster.Member) bool { return slices.Contains(users, m.Key) }); i >= 0 {
+			text += fmt.Sprintf("%s IS IN AN OPEN REQUEST, so run 'qmesh reject %s'. ", c.Add[i].Key.Short(), c.ID().Short())
+		}
 	}
 	return text + newCode
 }

@@ -26,6 +26,7 @@ type agent struct {
 	pace     signer.Pace
 	currency currency
 	calls    rollCalls
+	codes    codeChecks
 	// said holds the troubles of the last round.
 	said map[string]bool
 	// seen is the version of the requests at the last round.
@@ -35,7 +36,7 @@ type agent struct {
 
 // run signs until ctx ends.
 func (g *agent) run(ctx context.Context) {
-	g.isAgent = true
+	g.isAgent, g.codes = true, codeChecks{}
 	go func() { _ = g.key.Attend(ctx) }() // without it, commands with this key only vote sooner
 	requested := make(chan struct{}, 1)
 	if g.delegates {

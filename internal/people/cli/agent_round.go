@@ -54,6 +54,9 @@ func (g *agent) round(ctx context.Context, early bool) (troubles []error) {
 		d.requests, troubles = nil, append(troubles, errPaused)
 	}
 	d.requests, err = g.answerable(ctx, d.requests)
+	var rivalled []error
+	d.requests, rivalled = g.unrivalled(ctx, d.requests)
+	troubles = append(troubles, rivalled...)
 	vouched, why := g.vouched(ctx)
 	troubles = append(troubles, err, why)
 	if err := g.load(ctx); err != nil {

@@ -77,8 +77,20 @@ func (s *sitting) request(ctx context.Context, item signer.Item) error {
 	if err := s.key.Unlock(); err != nil {
 		return err
 	}
-	r, err := s.signRequest(ctx, item.Change())
-	if errors.Is(err, chain.ErrQuota) && len(item.Change().Remove) > 0 {
+	err := s.signAndFollow(ctx, item.Change())
+	if errors.Is(err, errUsesForgotten) {
+		s.notef("This computer had forgotten an earlier request with the same uses, as after a restore. Asking again.")
+		s.subjects = s.subjects[:len(s.subjects)-1]
+		err = s.signAndFollow(ctx, item.Change())
+	}
+	return err
+}
+
+var errUsesForgotten = withNext(errors.New("an earlier request has taken the same uses"), "run this again")
+
+func (s *sitting) signAndFollow(ctx context.Context, c roster.Change) error {
+	r, err := s.signRequest(ctx, c)
+	if errors.Is(err, chain.ErrQuota) && len(c.Remove) > 0 {
 		return withNext(err, "nothing is cut off; this device reports that to the admins, but phone one too")
 	} else if err != nil {
 		return withNext(err, "nothing was asked for")
@@ -133,6 +145,9 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 	}
 	if err := s.refresh(ctx); err != nil {
 		return err
+	}
+	if !open && s.view.CheckRequest(r.Change, time.Now().Unix()) == nil && errors.Is(s.svc.Request(ctx, r), roster.ErrUndelegated) {
+		return errUsesForgotten
 	}
 	for _, key := range r.Change.Remove {
 		if s.ledger.Barred(key) {

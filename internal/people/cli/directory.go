@@ -171,7 +171,7 @@ func (y *staffSync) sync(ctx context.Context) error {
 		return err
 	}
 	if len(plan.Objections) > 0 && y.accept != plan.ID {
-		return y.refuse(plan)
+		return together(y.refuse(plan), y.withdraw(ctx, plan))
 	}
 	if claims := plan.Claims(); len(claims) > 0 && len(plan.Objections) == 0 {
 		y.offer(plan, strings.Join(claims, ", and "))

@@ -26,19 +26,15 @@ func (y *staffSync) removable(ctx context.Context) (func(*roster.Member) error, 
 	if err != nil {
 		return nil, err
 	}
-	requests, err := y.svc.Requests(ctx)
+	changes, err := y.coming(ctx)
 	if err != nil {
 		return nil, err
 	}
-	changes := lists.Map(y.view.Survey().Waiting, signer.Item.Change)
-	for _, r := range requests.Open {
-		changes = append(changes, *r.Change)
-	}
-	r, newOwners := y.ledger.Roster(), map[wire.Key]string{}
+	r, handovers := y.ledger.Roster(), map[wire.Key]staff.Handover{}
 	for _, c := range changes {
 		for _, e := range r.Forward(&c).Edit {
 			if m, ok := r.Member(e.Key); ok && e.Owner != nil && !strings.EqualFold(*e.Owner, m.Owner) {
-				newOwners[e.Key] = *e.Owner
+				handovers[e.Key] = staff.Handover{To: *e.Owner, MayLapse: c.Warrant != nil}
 			}
 		}
 	}
@@ -47,8 +43,8 @@ func (y *staffSync) removable(ctx context.Context) (func(*roster.Member) error, 
 		return nil, y.checkAdmin()
 	}
 	return func(m *roster.Member) error {
-		if owner, changes := newOwners[m.Key]; changes {
-			return fmt.Errorf("a change that gives it to %.40q waits", owner)
+		if handover, waits := handovers[m.Key]; waits {
+			return handover
 		} else if m.Key == status.Key {
 			return errors.New("this sync runs on it")
 		}
@@ -92,11 +88,15 @@ func (y *staffSync) carryOut(ctx context.Context, p staff.Plan) error {
 }
 
 // withdraw takes back each earlier request that names a device which is no longer to go, as when an account has been mended.
+// That is safe on any list, so a run that is refused does it too. The agents may refuse a request only for now, so every open one counts.
 func (y *staffSync) withdraw(ctx context.Context, p staff.Plan) error {
-	open, err := y.ownRequests(ctx)
+	if y.dryRun {
+		return nil
+	}
+	requests, err := y.svc.Requests(ctx)
 	going := lists.Map(p.Remove, func(f staff.Finding) wire.Key { return f.Key })
-	outdated := lists.Filter(open, func(r delegation.Request) bool {
-		return r.Change.Reason == leaversReason && len(lists.Without(r.Uncut(y.ledger), going)) > 0
+	outdated := lists.Filter(requests.Open, func(r delegation.Request) bool {
+		return y.ownRemoval(r) && r.Change.Reason == leaversReason && len(lists.Without(r.Uncut(y.ledger), going)) > 0
 	})
 	if err != nil || len(outdated) == 0 {
 		return err
@@ -108,7 +108,7 @@ func (y *staffSync) withdraw(ctx context.Context, p staff.Plan) error {
 		y.memory.Withdrawn[r.Tally.Change.Short()] = time.UnixMilli(r.Change.Made)
 	}
 	y.notef("Withdrawing %s, since a device is no longer to go.", count(len(outdated), "earlier request"))
-	return y.alert(ctx, "")
+	return together(y.alert(ctx, ""), y.remember(y.memory))
 }
 
 // askForAll asks first for the devices that are new to the agents, so that none which they refuse holds those up.

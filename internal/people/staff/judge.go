@@ -2,6 +2,7 @@ package staff
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,18 +33,26 @@ func (c custody) doubted(owner string) bool {
 	return c.Owner == owner && c.Standing != "" && c.Standing != Left
 }
 
+// handoverTakes is how long before its owner leaves a device may have been handed on.
+const handoverTakes = 30 * 24 * time.Hour
+
 // judge says what the directory makes of a device's owner.
 func (j judge) judge(key wire.Key, owner string) (custody, Employment) {
 	c := j.memory.Devices[key]
 	if c.Owner != owner {
 		c = j.open(key, owner)
 	}
+	if h, ok := errors.AsType[Handover](j.mesh.Removable(key)); ok && h.MayLapse {
+		c.Offered, c.Vouched = j.now, false
+	} else if j.now.since(c.Offered) > handoverTakes {
+		c.Offered = 0
+	}
 	bearers := j.bearers(owner)
 	meant := j.follow(&c, bearers)
 	gone := lists.Filter(meant, func(p *person) bool { return !keeps(p) })
 	switch {
 	case len(gone) == 0:
-		return custody{Owner: owner, Since: c.Since, Accounts: c.Accounts}, present(meant, bearers)
+		return custody{Owner: owner, Since: c.Since, Accounts: c.Accounts, Offered: c.Offered}, present(meant, bearers)
 	case len(bearers) > 0:
 		c.Standing = HandedOn
 	case len(gone) < len(meant) || slices.ContainsFunc(gone, j.mayBeListed):
@@ -59,6 +68,9 @@ func (j judge) judge(key wire.Key, owner string) (custody, Employment) {
 	}
 	if c.Standing == Left && !c.Vouched && slices.ContainsFunc(gone, func(p *person) bool { return p.unclear && p.State == shut }) {
 		c.Standing = Unclear
+	}
+	if c.Standing == Left && !c.Vouched && c.Offered != 0 {
+		c.Standing = LeftOrHandedOver
 	}
 	if c.Standing != Left {
 		c.Vouched, c.Going = false, nil

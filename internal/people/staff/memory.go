@@ -66,6 +66,8 @@ type custody struct {
 	Accounts []string `json:"accounts,omitempty"`
 	// Standing is what was found when one of them went. It lasts until that one returns, or a person has answered.
 	Standing Employment `json:"standing,omitempty"`
+	// Offered is when a run last saw a delegate's request to give the device to someone else.
+	Offered stamp `json:"offered,omitempty"`
 	// Vouched means that a person has said that the owner has left.
 	Vouched bool `json:"vouched,omitempty"`
 	// Going is set once the device's removal has passed the limits.

@@ -38,30 +38,33 @@ const (
 	Unclear Employment = "marks-unclear"
 	// Dismissed was to go, but an admin has called that a false alarm.
 	Dismissed Employment = "removal-dismissed"
+	// LeftOrHandedOver has left, but a delegate had asked to give the device to someone else.
+	LeftOrHandedOver Employment = "left-or-handed-over"
 	// Beyond marks a leaver's device that the delegate may not remove, and OutOfReach such a device of someone who stays.
 	Beyond     Employment = "beyond-delegate"
 	OutOfReach Employment = "out-of-reach"
 )
 
 var meanings = map[Employment]string{
-	Left:          "has left",
-	Unowned:       "no owner",
-	Unknown:       "the directory has never had this owner",
-	Renamed:       "the account has another name now",
-	Unstarted:     "the account has never been enabled",
-	HandedOn:      "a leaver had this name, and another account has it now",
-	Doubtful:      "the owner may have left, or may be listed under another name",
-	LeftOrRenamed: "has left, or has been renamed, which only an account id would show",
-	LeftOrBehind:  "has left, or the source is an old copy or a replica that lags",
-	LeftOrComing:  "has left, or is yet to start: no run has seen the owner at work with this device",
-	Unclear:       "may have left, but the list's marks disagree or do not say",
-	Dismissed:     "has left by the list, but an admin has dismissed a report on this device",
-	Employed:      "works here, and would keep it after leaving",
+	Left:             "has left",
+	Unowned:          "no owner",
+	Unknown:          "the directory has never had this owner",
+	Renamed:          "the account has another name now",
+	Unstarted:        "the account has never been enabled",
+	HandedOn:         "a leaver had this name, and another account has it now",
+	Doubtful:         "the owner may have left, or may be listed under another name",
+	LeftOrRenamed:    "has left, or has been renamed, which only an account id would show",
+	LeftOrBehind:     "has left, or the source is an old copy or a replica that lags",
+	LeftOrComing:     "has left, or is yet to start: no run has seen the owner at work with this device",
+	Unclear:          "may have left, but the list's marks disagree or do not say",
+	Dismissed:        "has left by the list, but an admin has dismissed a report on this device",
+	LeftOrHandedOver: "has left, though a delegate has asked to give the device to someone else",
+	Employed:         "works here, and would keep it after leaving",
 }
 
 // mayHaveLeft reports whether a person's word that the owner has left is all that a removal lacks.
 func (e Employment) mayHaveLeft() bool {
-	return slices.Contains([]Employment{LeftOrRenamed, LeftOrBehind, LeftOrComing, Unclear, Dismissed}, e)
+	return slices.Contains([]Employment{LeftOrRenamed, LeftOrBehind, LeftOrComing, Unclear, Dismissed, LeftOrHandedOver}, e)
 }
 
 // A Device is a member of the mesh.
@@ -83,6 +86,15 @@ type Mesh struct {
 	// Given returns a time by which a device had been given to its owner.
 	Given func(wire.Key) time.Time
 }
+
+// A Handover is a change of owner that waits, and so keeps a device beyond the delegate.
+type Handover struct {
+	To string
+	// MayLapse is true of a delegate's request, which can end though nobody has decided against it.
+	MayLapse bool
+}
+
+func (h Handover) Error() string { return fmt.Sprintf("a change that gives it to %.40q waits", h.To) }
 
 // A Finding is a device whose owner is not plainly among the staff, or which the delegate could not remove.
 type Finding struct {
