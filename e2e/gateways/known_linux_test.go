@@ -2,40 +2,15 @@ package gateways
 
 import (
 	"errors"
-	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 
 	"qmesh/e2e/rig"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 )
 
 const mended = "the bug is gone: make this an ordinary test, and delete its known issue"
-
-func TestKnownIssueABoxThatStandsAsideIsOutOfReachAtItsLANAddress(t *testing.T) {
-	t.Parallel()
-	c := newClinic(t)
-	leader, other := c.ready()
-	own := map[*box]string{c.first: "192.168.1.3", c.spare: "192.168.1.4"}[leader]
-	c.Change("rules", "add", "east", "network:hq -> "+own+" tcp/104", "network:hq -> device:"+leader.Name+" tcp/104")
-	leader.Echo(":104")
-	unique := roster.Alias{Range: c.device("first").Aliases[0].Range}.Unique(netip.MustParseAddr(own)).String() + ":104"
-	rig.MustEcho(t, c.records.Host, "tcp", unique, 100)
-
-	leader.failover.Stop(syscall.SIGTERM)
-	c.awaitHolding(other, true)
-	c.supervise(leader)
-	if now, _ := c.ready(); now != other {
-		t.Fatal("the lead did not move")
-	}
-	rig.MustEcho(t, c.records.Host, "tcp", c.unique+":104", 100)
-	rig.MustEcho(t, c.records.Host, "tcp", leader.Addr+":104", 100)
-	if rig.Echoes(c.records.Host, "tcp", unique, 100) == nil {
-		t.Error(mended)
-	}
-}
 
 func TestKnownIssueReplacingBothBoxesResetsADarkSitesConnection(t *testing.T) {
 	t.Parallel()

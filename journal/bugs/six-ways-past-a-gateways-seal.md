@@ -1,4 +1,4 @@
-# Six ways past a gateway's seal, and one rule that it dropped
+# Six ways past a gateway's seal, and three things that it broke
 
 - **Found by** a tester (a model) of clients and connectors, in [the first seal](gateway-carries-anyone-into-its-subnet.md).
 
@@ -8,9 +8,11 @@
 | A second gateway on the first's LAN carried anyone into that, and dropped what a rule allowed out of it | The seal knew only the gateway's own subnets | It covers each subnet that is proved on a gateway's link, with the rules between the two |
 | A hub's port stayed open at its former address | A hub that was not found kept its ports | It loses them once its record names other addresses |
 | A far hub with the same numbers opened a port of another machine | Its own record was believed | It must have answered at that address |
+| A hub of another network behind an inner router lost its callers | It had to answer on the gateway's own LAN | Any answer with no relay counts, and the gateway asks for one |
+| A reboot with no uplink reset a timed rule's connection | No rule is in force with no date | Connections wait until the date is known |
 | A removed gateway kept rules that were withdrawn later | Its guards are frozen, and they now hold grants | It drops those when it hears of its removal |
 | A LAN that is a bridge of veths got in | It looks just like the machine's containers | Those get in only under the machine's own address, by NAT |
 
 - **Cost.** Containers that are routed with no NAT need a route and a rule. So does an imaging LAN that asks a name server on another gateway's LAN. A removed gateway that is still the router parts its LANs.
-- **What is left.** A connection that the kernel has lost track of goes on if a rule allows either end to open it. Members that listen on another port than 41820 do not find each other across the gateway, and go by a hub.
+- **What is left.** A connection that the kernel has lost track of goes on if a rule allows either end to open it. Members that listen on another port than 41820 do not find each other across the gateway, and go by a hub, as [a script](../../e2e/known/testdata/phones/members-on-another-port-lose-their-tunnel-across-the-gateway.py) shows.
 - **Tests.** `e2e/guards/inward_linux_test.go`, `TestOnlyAHubInTheGatewaysOwnSubnetHasADoor` in `host/guard`, and `TestARemovedGatewayAppliesNoRuleBetweenItsLANs` in `host/netplan`.

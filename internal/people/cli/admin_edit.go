@@ -170,6 +170,9 @@ func (s *sitting) withdrawal(r *roster.Roster, m *roster.Member, edit roster.Mem
 		return edit, withNext(fmt.Errorf("%s only stands by for those subnets", m.Name), "to release them, name their gateway")
 	case edit.Standby != nil:
 		return edit, nil
+	case endsAPairForGood(s.view.Saved(), edit):
+		return edit, withNext(fmt.Errorf("%w: a log in format %d would end the pair of %s with its last subnet, even if another is on its way", roster.ErrOldFormat, r.Format(), m.Name),
+			"first let the new route land, or withdraw the standby, or run 'qmesh set format %d'", roster.SubnetFormat)
 	case release || r.Format() < roster.SubnetFormat || lists.Every(edit.DropRoutes, untraced):
 		edit.AddRoutes, err = absorbers(s.view.Saved(), m, edit.DropRoutes)
 		return edit, err
@@ -180,6 +183,13 @@ func (s *sitting) withdrawal(r *roster.Roster, m *roster.Member, edit roster.Mem
 			"add --release once no program sends there, since devices may then do so unencrypted")
 	}
 	return roster.Closing(m.Key, edit.DropRoutes), nil
+}
+
+// endsAPairForGood reports whether an edit takes a pair's last saved route, in a log in which no concurrent route resumes a pair.
+func endsAPairForGood(saved *roster.Roster, edit roster.MemberEdit) bool {
+	gateway, _ := saved.Place(edit.Key)
+	_, paired := saved.Standby(edit.Key)
+	return paired && saved.Format() < roster.SubnetFormat && len(lists.Without(gateway.Routes, edit.DropRoutes)) == 0
 }
 
 // retirement checks that a member has some routes, has left them guarded, or stands by for them. For a standby it returns the mark of a retirement.

@@ -67,6 +67,14 @@ func (h habits) among(keys []*ecdh.PrivateKey) []*ecdh.PrivateKey {
 	return lists.Filter(keys, func(key *ecdh.PrivateKey) bool { return slices.Contains(tags, tagOf(key)) })
 }
 
+// cover reports whether each of some phones has been heard, or has its keys in the log.
+func (h habits) cover(phones []*roster.Member) bool {
+	return len(phones) > 0 && lists.Every(phones, func(phone *roster.Member) bool {
+		_, heard := h[phone.Addr]
+		return heard || len(phone.Dials) > 0
+	})
+}
+
 // keysFor notes that this machine serves a gateway's phones, and returns the keys that it holds for them, its own first.
 func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.PrivateKey {
 	a.mu.Lock()
@@ -78,6 +86,11 @@ func (a *arming) keysFor(r *roster.Roster, gateway *roster.Member) []*ecdh.Priva
 		dialled = append(lists.Map(used, wire.TunnelKeyOf), dialled...)
 		a.dialled = dialled
 		return store.PickKeys(keys, append([]wire.TunnelKey{wire.TunnelKeyOf(keys[0])}, dialled...))
+	}
+	if len(keys) > store.MaxFormerKeys { // more than a partner can save
+		if used := a.noteHabits(r.Phones(gateway.Key), keys, nil); a.habits.cover(r.Phones(gateway.Key)) {
+			return store.PickKeys(keys, slices.Concat([]wire.TunnelKey{wire.TunnelKeyOf(keys[0])}, lists.Map(used, wire.TunnelKeyOf), dialled))
+		}
 	}
 	if next := a.custody.at(clinicOf(r, gateway), r, keys[1:]); !maps.EqualFunc(next, a.custody, clinic.equal) {
 		a.custody = next

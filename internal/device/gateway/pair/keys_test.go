@@ -142,3 +142,22 @@ func TestAKeyThatAPhoneDialsIsPassedOnThoughTheLogNamesAnother(t *testing.T) {
 	w.run(time.Minute)
 	saved("after both have restarted with the phone away")
 }
+
+// An older log cannot say which of the keys no phone dials.
+func TestAfterEightReplacementsAStandbyIsGivenTheKeysThatItsPhonesWereHeardUnder(t *testing.T) {
+	dir := t.TempDir()
+	makeState(t, dir)
+	w := onDisk(t, dir)
+	w.enrolPhone(9, w.first)
+	phone, _ := w.first.view.Roster.ByName("phone-9")
+	for range store.MaxFormerKeys {
+		key, _ := ecdh.X25519().GenerateKey(rand.Reader)
+		w.first.keys = append(w.first.keys, key)
+	}
+	oldest := w.first.keys[store.MaxFormerKeys]
+	w.first.phones = []envelope.Phone{{Addr: phone.Addr, Gateway: tagOf(oldest)}}
+	w.run(time.Second)
+	if missing := without([]*ecdh.PrivateKey{w.first.keys[0], oldest}, w.savedKeys()); len(missing) > 0 {
+		t.Errorf("the standby has not saved %d keys", len(missing))
+	}
+}

@@ -11,11 +11,12 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// This passes while the bug shows. An older log cannot say which of the keys no phone dials.
+// This passes while the bug shows. An older log cannot say which of the keys a phone dials that has not been heard.
 func TestKnownIssueAPairIsNotReadyAfterItsGatewaysEighthReplacementInAnOlderLog(t *testing.T) {
 	dir := t.TempDir()
 	makeState(t, dir)
 	w := onDisk(t, dir)
+	w.enrolPhone(9, w.first)
 	if err := w.spare.seat.arming.saver.Flush(time.Minute); err != nil {
 		t.Fatal(err)
 	}

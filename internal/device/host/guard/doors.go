@@ -35,7 +35,8 @@ func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate
 			doors = append(doors, netplan.Door{Hub: key, Host: w.Reached, Ports: w.ports()})
 			continue
 		}
-		if !w.Reached.IsValid() && hub.Shares(self) && slices.ContainsFunc(w.Recorded, behind) {
+		likely := hub.Shares(self) || len(w.Endpoints) > 0 // every clinic's gateway may have such numbers
+		if !w.Reached.IsValid() && likely && slices.ContainsFunc(w.Recorded, behind) {
 			seek(key)
 		}
 		doors = append(doors, lists.Filter(known, func(d netplan.Door) bool { return d.Hub == key && w.mayHave(d.Host) })...)

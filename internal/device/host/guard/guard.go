@@ -239,6 +239,8 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Familiar = familiar(s.Learned, g.local)
 	var timed bool
 	s.Timed, timed = layout.TimedCrossings(v, g.cfg.Clock.Now(), beside)
+	_, dated := v.Date(g.cfg.Clock.Now())
+	s.Undated = timed && !dated
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {

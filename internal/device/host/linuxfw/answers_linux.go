@@ -65,6 +65,9 @@ func (r ruleset) hear() []phrase {
 	}
 	for _, e := range r.Entrances {
 		call := rule(from.linkAt(e.Link.Index), to.host(e.Own))
+		if e.Aside { // anyone else is answered as the leader would
+			call = rule(call, from.in(rangesSet))
+		}
 		for _, text := range e.RouterMACs {
 			if mac, err := net.ParseMAC(text); err == nil && len(mac) == 6 {
 				rules = append(rules, rule(call, sentBy(mac), accept))
@@ -93,7 +96,7 @@ func (r ruleset) turnAnswers() (rules []phrase) {
 
 // onlyByGateway lets those answers leave by that gateway, and returns to a chain that refuses the rest, and any that come too late to be known as answers.
 func (r ruleset) onlyByGateway() (rules []phrase) {
-	if len(r.Neighbours) == 0 {
+	if len(r.Neighbours)+len(r.Entrances) == 0 {
 		return nil
 	}
 	for way, gateway := range r.Returns {

@@ -95,7 +95,7 @@ func (r ruleset) cross() (rules []phrase) {
 		rules = append(rules, rule(reply, jump(crossBackChain)), rule(joined, jump(crossBackChain)))
 	}
 	rules = append(rules, r.crossings(to)...)
-	if r.watched() {
+	if r.watched() && !r.Behind.Undated {
 		rules = append(rules, rule(proto(unix.IPPROTO_TCP), reset))
 	}
 	return append(rules, goTo(uninvitedChain))

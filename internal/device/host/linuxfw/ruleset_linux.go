@@ -443,6 +443,11 @@ func (r ruleset) mayCome() []phrase {
 	for _, local := range r.Proved {
 		rules = append(rules, rule(from.linkAt(local.Link.Index), setMark(passMark), accept))
 	}
+	for _, e := range r.Entrances {
+		if e.Aside && r.live {
+			rules = append(rules, rule(from.linkAt(e.Link.Index), to.host(e.Own), broughtByAGateway, setMark(passMark), accept))
+		}
+	}
 	return rules
 }
 

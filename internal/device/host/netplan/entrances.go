@@ -14,6 +14,8 @@ type Entrance struct {
 	RouterMACs []string
 	// Unrouted are the Callers for which the owner has chosen no way. A system that cannot tell which neighbour a call came from refuses them.
 	Unrouted []netip.Prefix
+	// Aside is true if the address is in a subnet that this machine serves, and the gateway is its partner.
+	Aside bool
 }
 
 // A Route leads to a router. Only Windows lists any apart from the Networks.
@@ -47,7 +49,7 @@ func (p *Plan) findEntrances(f Fence, n Neighbourhood, s Situation) {
 			gateway = p.Returns[way].Via
 		}
 		if !gateway.IsValid() || !slices.Contains(n.Uplinks, Uplink{local.Link, gateway}) {
-			p.Entrances = append(p.Entrances, Entrance{local.Network, n.routerMACs(local.Link, gateway, s.MACs), p.withoutRoutes(callers, n, local.Link)})
+			p.Entrances = append(p.Entrances, Entrance{Network: local.Network, RouterMACs: n.routerMACs(local.Link, gateway, s.MACs), Unrouted: p.withoutRoutes(callers, n, local.Link)})
 			p.Callers = callers.Prefixes()
 		}
 	}

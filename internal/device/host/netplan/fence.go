@@ -30,6 +30,8 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
+	// Shared are the addresses that move between it and its partner, if it has one.
+	Shared []netip.Addr `json:"shared,omitempty"`
 	// Closed are those that it has stopped serving. It still proves their LANs.
 	Closed []netip.Prefix `json:"closed,omitempty"`
 	// Crossings are as in Behind.
@@ -106,6 +108,9 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: l.Roster.Principal(self).Routes, Since: f.Since, Learned: f.Learned,
 		Crossings: l.Crossings(), Suffixes: l.Memory.Suffixes,
+	}
+	if _, paired := l.Roster.Partner(l.Self); paired {
+		next.Shared = l.Roster.Principal(self).Shared
 	}
 	next.Closed = append(next.Closed, l.Roster.Hosted(self)[len(next.Served):]...)
 	seen := map[netip.Prefix]bool{}

@@ -123,8 +123,9 @@ type Situation struct {
 	MACs     map[Uplink]string
 	SignIn   []Opening
 	Settings hostconf.Settings
-	// Timed is as in Behind.
-	Timed []policy.Crossing
+	// Timed and Undated are as in Behind.
+	Timed   []policy.Crossing
+	Undated bool
 	// TrustsNamedLinks is true on a system where a proof ends with the daemon. The owner's word for a subnet's link stands in for a proof there.
 	TrustsNamedLinks bool
 }
@@ -138,7 +139,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		return Plan{}
 	}
 	var unproved Plan
-	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Doors: s.Doors}
+	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Undated: s.Undated, Doors: s.Doors}
 	if s.Removed {
 		behind.Crossings, behind.Timed = nil, nil
 	}
@@ -183,6 +184,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.Reverse = reverseZones(p.Ranges, f.given())
 	p.keepNameServers(n, s, fenced, ranges)
 	p.serve(n, s.Settings.Subnets)
+	p.answerByLeader(f.Shared, n)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
 	p.keepBehind(behind, s.Proofs)
 	p.closed = serving(f.Closed, n, s.Settings.Subnets).Reaches

@@ -39,6 +39,23 @@ func (p *Plan) answerByGateways(n Neighbourhood, proofs []Proof, given *netipx.I
 	}
 }
 
+// answerByLeader lets a member of a pair be called at its LAN address while its partner has the shared one, and so brings that call.
+func (p *Plan) answerByLeader(shared []netip.Addr, n Neighbourhood) {
+	for _, local := range n.Networks {
+		at := slices.IndexFunc(shared, local.Prefix.Contains)
+		if at < 0 || !local.Attached() || n.owns(shared[at]) || !SetOf(p.Served).Contains(local.Own) {
+			continue
+		}
+		if isHome(p.Reaches, local.Link.Index, Single(local.Own)) && len(p.Returns) < MaxReturns {
+			p.Returns = append(p.Returns, Return{Proof: Proof{Hosts: Single(local.Own), Link: local.Link, Own: local.Own, Via: shared[at]}})
+			p.Entrances = append(p.Entrances, Entrance{Network: local, Aside: true})
+		}
+	}
+	if len(p.Callers) == 0 && len(p.Entrances) > 0 {
+		p.Callers = p.Ranges
+	}
+}
+
 // unrouted returns the mesh's addresses for which the owner has chosen no way.
 func (p *Plan) unrouted(n Neighbourhood) []netip.Prefix {
 	var b netipx.IPSetBuilder
