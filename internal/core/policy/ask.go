@@ -29,6 +29,9 @@ func (p *Pass) Gone(address netip.Addr) wire.Refusal {
 	if _, known := p.view.Date(p.now); refusal == ErrExpired && !known {
 		return ""
 	}
+	if refusal == wire.ErrBarred && p.awaitsHeirs(address) {
+		return ""
+	}
 	if refusal == ErrNoGateway {
 		if phone, ok := p.view.Roster.ByAddr(address); ok && viewpoint(p.view.Roster, phone) != phone {
 			return ""

@@ -74,6 +74,7 @@ func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refus
 // They bear the segment's own number, which is only near to what that end expects.
 func (p *Pass) Receivers(packet []byte, verdict Verdict) (resets []Reset) {
 	h, _ := parse(packet)
+	defer p.restore(p.between(h.src, h.dst))
 	from, _, _ := p.layout.Locate(addr(h.src))
 	to, _, _ := p.layout.Locate(addr(h.dst))
 	sources, target := []netip.Addr{addr(h.src)}, addr(h.dst)

@@ -17,6 +17,9 @@ import (
 // pass, but never who belongs: it asks the view that for every packet. Any
 // goroutine may use it.
 type Gate struct {
+	// barredPairs holds, by gateway, the clock.Time.Boot at which awaitsHeirs first met each.
+	barredPairs sync.Map
+
 	mu         sync.Mutex
 	layout     *Layout
 	generation uint32

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"net/netip"
-	"reflect"
 	"slices"
 	"time"
 
@@ -99,6 +98,30 @@ func crossingOf(rule *roster.Rule) Crossing {
 	return Crossing{From: rule.From.Subnet, To: rule.To.Subnet, Proto: rule.Proto, Ports: rule.Ports}
 }
 
+// alsoIn narrows a crossing to what another allows too, and reports whether anything is left.
+func (c Crossing) alsoIn(o Crossing) (_ Crossing, ok bool) {
+	protos := c.Proto == o.Proto || c.Proto == 0 || o.Proto == 0
+	if !protos || !c.From.Overlaps(o.From) || !c.To.Overlaps(o.To) {
+		return c, false
+	}
+	byWidth := func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }
+	c.From, c.To = slices.MaxFunc([]netip.Prefix{c.From, o.From}, byWidth), slices.MaxFunc([]netip.Prefix{c.To, o.To}, byWidth)
+	if c.Proto = max(c.Proto, o.Proto); len(c.Ports) == 0 || len(o.Ports) == 0 {
+		c.Ports = slices.Concat(c.Ports, o.Ports)
+		return c, true
+	}
+	var common []roster.PortRange
+	for _, a := range c.Ports {
+		for _, b := range o.Ports {
+			if first, last := max(a.First, b.First), min(a.Last, b.Last); first <= last {
+				common = append(common, roster.PortRange{First: first, Last: last})
+			}
+		}
+	}
+	c.Ports = common
+	return c, common != nil
+}
+
 // Crossings returns those with no start and no end.
 func (l *Layout) Crossings() (all []Crossing) {
 	for _, rule := range l.crossingRules(l.own(), l.own(), func(rule *roster.Rule) bool { return !rule.Timed() }) {
@@ -119,18 +142,23 @@ func (l *Layout) TimedCrossings(v *view.View, now clock.Time, beside []End) (inF
 		timed = slices.Concat(timed, l.crossingRules(own, other, every), l.crossingRules(other, own, every))
 	}
 	for _, rule := range timed {
-		c := crossingOf(rule)
 		changing = changing || rule.Timed() && !slices.Contains(v.Ended, rule.Ends)
-		extends := func(earlier *roster.Rule) bool {
-			return v.HandsOver(earlier, rule, now) && reflect.DeepEqual(crossingOf(earlier), c)
-		}
-		if !v.InForce(rule, now) && !slices.ContainsFunc(timed, extends) {
-			continue
-		}
+		c := crossingOf(rule)
 		if rule.Ends != 0 {
 			c.Until = rule.Ends.Time().Add(now.Wall.Sub(date).Round(time.Second) + slack)
 		}
-		inForce = append(inForce, c)
+		if v.InForce(rule, now) {
+			inForce = append(inForce, c)
+			continue
+		}
+		for _, earlier := range timed {
+			if !v.HandsOver(earlier, rule, now) {
+				continue
+			}
+			if both, ok := c.alsoIn(crossingOf(earlier)); ok {
+				inForce = append(inForce, both)
+			}
+		}
 	}
 	return inForce, changing
 }

@@ -113,6 +113,20 @@ func TestAConnectionOutlastsTwoPromotionsThatTheGateSeesAtOnce(t *testing.T) {
 	}
 }
 
+func TestConnectionsBehindABarredPairWaitALittleForItsHeirs(t *testing.T) {
+	s := paired(t, "laptop")
+	s.connect("laptop", "", 9, scannerAt, "gateway")
+	s.view.Barred = map[wire.Key]struct{}{s.key("gateway"): {}, s.key("spare"): {}}
+	for _, waits := range []bool{true, false} {
+		v := s.verdict("", s.tcp("laptop", 9, scannerAt, 104, flagACK))
+		pass := s.gate.Begin(&s.view, s.now)
+		if gone := pass.Gone(netip.MustParseAddr(scannerAt)); v.Refusal != wire.ErrBarred || (gone == "") != waits || !pass.LosesAPair() {
+			t.Errorf("it should wait: %t. The packet is refused as %q, and the end is gone as %q", waits, v.Refusal, gone)
+		}
+		s.now.Boot += HeirsWithin
+	}
+}
+
 func TestABatchThatAPromotionOvertakesEndsNoConnection(t *testing.T) {
 	anywhere := func(*roster.Member, netip.Prefix) bool { return true }
 	for self, through := range map[string][2]string{"spare": {"laptop", ""}, "laptop": {"", "spare"}} {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -69,7 +70,8 @@ func TestARuleThatStartsAsAnotherEndsLeavesNoGap(t *testing.T) {
 	s := newSite(t, "gateway")
 	const next = " from 2027-03-01T15:00Z until 2027-03-01T16:00Z"
 	const crossing = "192.168.7.1 -> 192.168.7.2 "
-	s.rules("north", "any -> any tcp/104"+twoHours, "any -> any tcp/22,104"+next, crossing+"udp"+twoHours, crossing+"udp"+next, crossing+"tcp"+next)
+	s.rules("north", "any -> any tcp/104"+twoHours, "any -> any tcp/22,104"+next, crossing+"udp"+twoHours, crossing+"udp"+next,
+		crossing+"icmp"+next, crossing+"tcp/22,104"+twoHours, crossing+"tcp/23,100-110"+next)
 	s.view.Origin, s.view.Doubt, s.now.Boot = noon.UnixMilli(), 200, 2*time.Hour
 	s.connect("laptop", "laptop", 1, "gateway", "")
 	s.now.Boot = 3*time.Hour + 100*time.Millisecond
@@ -78,7 +80,7 @@ func TestARuleThatStartsAsAnotherEndsLeavesNoGap(t *testing.T) {
 	}
 	s.want("", "laptop", s.tcp("laptop", 1, "gateway", 104, flagACK))
 	s.want(ErrNoRule, "laptop", s.tcp("laptop", 1, "gateway", 22, flagSYN)) // which may not have started
-	if got, _ := s.gate.Layout(&s.view).TimedCrossings(&s.view, s.now, nil); len(got) != 1 || got[0].Proto != UDP {
+	if got, _ := s.gate.Layout(&s.view).TimedCrossings(&s.view, s.now, nil); len(got) != 2 || got[0].Proto != UDP || fmt.Sprint(got[1].Ports) != "[{{} 104 104}]" {
 		t.Errorf("the guards allow %v", got)
 	}
 	s.now.Boot = 4 * time.Hour

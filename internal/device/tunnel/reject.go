@@ -63,7 +63,7 @@ func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []
 	switch refusal {
 	case wire.ErrMalformed, policy.ErrSpoofed, policy.ErrUnrelated, ErrLoop:
 		return nil
-	case policy.ErrNoGateway:
+	case policy.ErrNoGateway, wire.ErrBarred:
 		if pass := t.filter.Pass(); pass.Gone(ippacket.Addr(header.IPv4(packet).DestinationAddress())) == "" { // it may be replaced in a moment
 			return prohibition(v, packet)
 		}

@@ -233,14 +233,14 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Proofs = findGateways(s.Proofs, layout.Roster, g.local, g.cfg.Locate, g.cfg.Seek)
 	s.Callers = callers(s.Callers, layout, g.local)
 	v, beside := g.cfg.View(), subnetsBeside(s.Proofs, layout, g.logged.Served)
-	s.Removed = v.IsBarred(v.Self) || s.Removed && !layout.Roster.Has(v.Self)
+	s.Outdated = v.IsBarred(v.Self) || v.Restored || s.Outdated && !layout.Roster.Has(v.Self)
 	lans := append(lists.Map(beside, func(e policy.End) netip.Prefix { return e.Hosts }), g.logged.Served...)
 	s.Doors = findDoors(s.Doors, lans, v, g.cfg.Locate, g.cfg.Seek)
 	s.Familiar = familiar(s.Learned, g.local)
 	var timed bool
 	s.Timed, timed = layout.TimedCrossings(v, g.cfg.Clock.Now(), beside)
 	_, dated := v.Date(g.cfg.Clock.Now())
-	s.Undated = timed && !dated
+	s.Undated = timed && !dated || v.Restored
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {

@@ -16,7 +16,7 @@ type Behind struct {
 	// Crossings are the rules between their machines. Timed are those that hold only for now, and last only while the daemon does.
 	Crossings, Timed []policy.Crossing
 	Doors            []Door
-	// Undated is true while some rule's time cannot be judged, so that its connections must wait.
+	// Undated is true while some rule cannot be judged yet, so that its connections must wait.
 	Undated bool
 	// Beside are other gateways' subnets on its links, to which the same holds. They last as their proofs do.
 	Beside []Network

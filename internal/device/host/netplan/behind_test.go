@@ -13,7 +13,7 @@ func TestARemovedGatewayAppliesNoRuleBetweenItsLANs(t *testing.T) {
 	f, lan := plantest.Fence(1, 2), netip.MustParsePrefix("10.0.0.0/24")
 	f.Served, f.Crossings = []netip.Prefix{lan}, []policy.Crossing{{From: lan, To: lan}}
 	for _, removed := range []bool{false, true} {
-		s := netplan.Situation{Learned: netplan.Learned{Removed: removed}, Timed: f.Crossings}
+		s := netplan.Situation{Learned: netplan.Learned{Outdated: removed}, Timed: f.Crossings}
 		b := netplan.New(f, plantest.LAN("10.0.0.5/24", "10.0.0.1"), s).Behind
 		if applies := len(b.Crossings)+len(b.Timed) > 0; applies == removed || len(b.Subnets) == 0 {
 			t.Errorf("removed is %t: %+v", removed, b)

@@ -52,8 +52,8 @@ type Learned struct {
 	LastProofs []Proof `json:"latest,omitempty"`
 	// Astray is true while this member of a pair may be on another LAN with its subnets' numbers.
 	Astray bool `json:"astray,omitempty"`
-	// Removed is true once the device has heard of its removal. It hears of no withdrawn rule then, so it applies no Crossings.
-	Removed bool `json:"removed,omitempty"`
+	// Outdated is true if the device has been removed, or restored from an old disk. Its Crossings may have been withdrawn, so it applies none.
+	Outdated bool `json:"outdated,omitempty"`
 	// Callers are the subnets that a rule connects with a LAN address of this machine. The fence need not hold them.
 	Callers []netip.Prefix `json:"callers,omitempty"`
 	Doors   []Door         `json:"doors,omitempty"`

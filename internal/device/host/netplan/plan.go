@@ -140,7 +140,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	var unproved Plan
 	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Undated: s.Undated, Doors: s.Doors}
-	if s.Removed {
+	if s.Outdated {
 		behind.Crossings, behind.Timed = nil, nil
 	}
 	if s.Astray {

@@ -17,6 +17,7 @@ func (r *Reaper) evict() {
 	ends, passed := last.Roster.Expiries(), 0
 	// The kernel's connections outlive a daemon, which may start with a removal that none has acted on.
 	unswept := r.cfg.Kernel != nil
+	var heirs <-chan time.Time
 	for {
 		var due <-chan time.Time
 		if date, known := last.Date(r.cfg.Clock.Now()); known && passed < len(ends) {
@@ -27,6 +28,10 @@ func (r *Reaper) evict() {
 			return
 		case <-r.changed:
 		case <-due:
+		case <-heirs:
+			r.abortRemoved()
+			r.ResetEnded()
+			continue
 		}
 		v, before := r.cfg.View(), passed
 		if v.Roster != last.Roster {
@@ -45,6 +50,7 @@ func (r *Reaper) evict() {
 		if last = v; same && passed <= before {
 			if renewed {
 				r.ResetEnded()
+				heirs = r.afterHeirs(heirs)
 			}
 			continue
 		}
@@ -55,8 +61,17 @@ func (r *Reaper) evict() {
 		if wait.For(r.ctx, settleFor) == nil {
 			r.abortRemoved()
 			r.ResetEnded()
+			heirs = r.afterHeirs(heirs)
 		}
 	}
+}
+
+// afterHeirs returns when to end the connections that wait for a pair's heirs, or with no such pair what it was given.
+func (r *Reaper) afterHeirs(earlier <-chan time.Time) <-chan time.Time {
+	if pass := r.cfg.Pass(); pass.LosesAPair() {
+		return time.After(policy.HeirsWithin)
+	}
+	return earlier
 }
 
 func (r *Reaper) abortRemoved() {

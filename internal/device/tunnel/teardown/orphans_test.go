@@ -11,7 +11,10 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/teardown"
 	. "qmesh/internal/device/tunnel/tunneltest"
@@ -60,6 +63,30 @@ func TestOnlyTheSocketsOfConnectionsThatAreOverAreAborted(t *testing.T) {
 		reaper.ViewChanged()
 		if time.Sleep(time.Second); !k.holds(nurse.Addr, outsider) {
 			t.Errorf("after a removal, the sockets are to %v", k.open)
+		}
+	})
+}
+
+func TestSocketsBehindABarredPairWaitALittleForItsHeirs(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		w := NewWorld(t, "archive", "first", "spare")
+		archive, first, spare := w.Up("archive"), w.Up("first").Member, w.Up("spare").Member
+		lan, scanner := []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}, netip.MustParseAddr("192.168.1.9")
+		pairing := &roster.Pairing{Gateway: first.Key, Shared: []netip.Addr{netip.MustParseAddr("192.168.1.2")}}
+		w.Change(roster.Change{Edit: []roster.MemberEdit{{Key: first.Key, AddRoutes: lan}, {Key: spare.Key, AddRoutes: lan, Standby: pairing}}}, archive)
+		k := &kernel{self: archive.Member.Addr, open: []netip.Addr{first.Addr, scanner}}
+		f := &filter.Filter{Gate: policy.NewGate(), View: archive.View, Clock: w}
+		reaper := teardown.New(t.Context(), teardown.Config{Filter: f, Sessions: archive.Sessions(), Kernel: k, Logger: slog.New(slog.DiscardHandler)})
+		go reaper.Run()
+		synctest.Wait()
+
+		archive.Publish(func(v *view.View) { v.Barred = map[wire.Key]struct{}{first.Key: {}, spare.Key: {}} })
+		reaper.ViewChanged()
+		if time.Sleep(time.Second); !k.holds(scanner) {
+			t.Errorf("just after the orders, the sockets are to %v", k.open)
+		}
+		if time.Sleep(policy.HeirsWithin); !k.holds() {
+			t.Errorf("with no heir, the sockets are to %v", k.open)
 		}
 	})
 }
