@@ -137,6 +137,9 @@ func httpGet(ts *testscript.TestScript, _ bool, args []string) {
 // knock ADDRESS opens a TCP connection, and waits until the other end closes it.
 func knock(ts *testscript.TestScript, _ bool, args []string) {
 	c, err := new(net.Dialer).DialContext(context.Background(), "tcp", args[0])
+	if errors.Is(err, syscall.ECONNRESET) {
+		return
+	}
 	ts.Check(err)
 	defer c.Close()
 	_, _ = io.Copy(io.Discard, c) // a reset ends it too
