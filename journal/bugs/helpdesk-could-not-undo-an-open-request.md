@@ -6,7 +6,7 @@
 
 **Cause.** A command judged its effect by the queue, and a request waits outside that until it has a way in.
 
-**Fix.** An edit that has no effect on the queue's roster is judged again after the delegate's own open edits.
+**Fix.** An edit that has no effect on the queue's roster is judged again after the delegate's own open edits. The log takes the two for concurrent, so only a correction that takes something away can work. A second tester (a model) undid a move, and left the laptop in no network. Such a correction is now refused, with the id of the request that is in its way.
 
 **Cost.** The mistake may be in force from its entry until the next.
 

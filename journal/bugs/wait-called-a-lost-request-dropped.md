@@ -6,7 +6,7 @@
 
 **Cause.** Requests are not stored, and one that the daemon did not hold was taken to have ended.
 
-**Fix.** The command hands the request to the daemon again. Only a refusal, or the end of its 15 minutes, shows that it has ended.
+**Fix.** The command hands the request to the daemon again. Only a refusal, or the end of its 15 minutes, shows that it has ended. A second tester (a model) found that a restart at the 20th second still failed the command, which now waits that out too.
 
 **Cost.** None.
 

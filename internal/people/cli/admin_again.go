@@ -37,10 +37,13 @@ func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (
 	stderr := s.Stderr
 	s.Stderr = io.Discard // build has given its warnings
 	c, repeated := s.view.Repeated(build)
-	correction, corrects := s.view.Correction(build, requests.Open)
+	correction, corrects, refusal := s.view.Correction(build, requests.Open)
 	if s.Stderr = stderr; corrects {
-		if err := s.checkDelegated(correction); err != nil {
-			return err
+		if refusal == nil {
+			refusal = s.checkDelegated(correction)
+		}
+		if refusal != nil {
+			return refusal
 		}
 		return s.publish(ctx, correction)
 	}

@@ -94,6 +94,9 @@ func (f *followUp) follow(ctx context.Context, s *sitting, ended error) error {
 		f.patience -= agentPatience - s.haste
 	}
 	err := f.look(ctx, s)
+	if audit.DaemonAway(err) {
+		f.report.State, err = outcome.Pending, nil
+	}
 	if ended != nil && s.undelivered { // an agent or a later command hands it over, so it has not failed for good
 		f.report.State, f.report.Error, f.report.Reason = outcome.Untold, failureLine(ended), wire.Reason(ended)
 		return ended
@@ -148,7 +151,7 @@ func (f *followUp) goingOn(s *sitting) string {
 	case slices.ContainsFunc(s.subjects, func(o outcome.Subject) bool { return o.Rejected }):
 		return "see 'qmesh pending'"
 	}
-	ids := lists.Map(f.report.Changes, func(c outcome.Change) string { return c.ID })
+	ids := lists.Map(s.subjects, func(o outcome.Subject) string { return o.ID.Short() })
 	return fmt.Sprintf("to go on waiting, run 'qmesh approve %s --wait %s'", strings.Join(ids, " "), f.patience)
 }
 

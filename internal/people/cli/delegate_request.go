@@ -143,7 +143,9 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 			r = requests.Open[i]
 		}
 	}
-	if err := s.refresh(ctx); err != nil {
+	if err := s.refresh(ctx); audit.DaemonAway(err) {
+		return unansweredError{fmt.Errorf("the request may be open at other devices, but its outcome is not known: %w", err)}
+	} else if err != nil {
 		return err
 	}
 	if !open && s.view.CheckRequest(r.Change, time.Now().Unix()) == nil && errors.Is(s.svc.Request(ctx, r), roster.ErrUndelegated) {
