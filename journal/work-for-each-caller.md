@@ -70,7 +70,7 @@ Its hubs are never late, have a third of the callers, and look up no addresses f
 
 ## What is left
 
-- **A link costs about 70 KB:** three goroutines' stacks, QUIC and TLS, and the collector's headroom. With three of seven hubs gone, every lone device counts as lost and links to all the rest. Each then had 3,460 links, and over 350 MiB. That is bounded by the callers, and by nothing else.
+- **A link costs about 70 KB:** three goroutines' stacks, QUIC and TLS, and the collector's headroom. With three of seven hubs gone, every lone device counts as lost and links to all the rest. Each then had 3,460 links, and over 350 MiB. They have since been [bounded by the machine's memory](bugs/hubs-memory-has-no-bound.md).
 - **One wide hub still grew to 840 MiB,** on a machine that was short of cores. By its heap profile, some 18,000 connections were waiting to be accepted, with two goroutines each. That queue is the emulated network's, and has no bound. A kernel's has one, and is not in the process.
   The product's part is that it takes the node's lock to accept each connection.
 - Links that wait for a hub's window each look again every 150 ms. That was 5% of a hub's time with 2,100 waiting.

@@ -1,11 +1,14 @@
 package daemon
 
 import (
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"qmesh/internal/base/wait"
+	"qmesh/internal/core/roster"
 )
 
 // Work comes in bursts, such as a start, a site's handshakes or a newcomer's fetch
@@ -49,4 +52,19 @@ func (d *Daemon) trimMemory() {
 			debug.FreeOSMemory()
 		}
 	}
+}
+
+// limitMemory has the collector keep the process within three quarters of the machine's memory, unless GOMEMLIMIT gives
+// another limit, and returns the limit. Go would let the heap double, and a small gateway has no swap.
+var limitMemory = sync.OnceValue(func() int64 {
+	if all := machineMemory(); all > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(all / 4 * 3)
+	}
+	return debug.SetMemoryLimit(-1)
+})
+
+// mostGuests gives the links of a hub's callers half of a limit, and always has room for a site.
+func mostGuests(limit int64) int {
+	const linkBytes, least = 80 << 10, 1000
+	return int(max(least, min(limit/2/linkBytes, roster.MaxMembers)))
 }

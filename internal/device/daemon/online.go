@@ -97,7 +97,7 @@ func (d *Daemon) openNetwork() error {
 	d.serveGossip(mux)
 	mesh, err := links.New(links.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
-		Contacts: contactKeys(d.id.Invitation), Handler: neighbours{d}, Logger: d.cfg.Logger,
+		Contacts: contactKeys(d.id.Invitation), MostGuests: mostGuests(limitMemory()), Handler: neighbours{d}, Logger: d.cfg.Logger,
 	})
 	if err != nil {
 		return err

@@ -55,6 +55,8 @@ type host struct {
 	key  wire.Key
 	addr netip.AddrPort
 
+	mostGuests int
+
 	// These are under the lan's lock.
 	inbox      chan datagram // nil while it is off
 	got        [][]byte
@@ -121,7 +123,7 @@ func (h *host) start() {
 		port = h.wrap(mux)
 	}
 	if err == nil {
-		h.Mesh, err = New(Config{Key: *cmp.Or(h.certified, &h.private), Port: port, Packets: func() uint64 { return 0 }, View: current, Handler: h, Logger: slog.New(slog.DiscardHandler)})
+		h.Mesh, err = New(Config{Key: *cmp.Or(h.certified, &h.private), Port: port, Packets: func() uint64 { return 0 }, View: current, MostGuests: h.mostGuests, Handler: h, Logger: slog.New(slog.DiscardHandler)})
 	}
 	if err == nil {
 		err = h.Start()
