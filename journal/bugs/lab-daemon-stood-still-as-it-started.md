@@ -7,5 +7,6 @@
 - **For it.** With an overlay that has the main goroutine sleep 20 ms between those two steps, 8 restarts of 12 hung, all while stopping the world. Three of them were left for the whole minute, and failed with the same words. With the fix and the same overlay, 30 of 30 worked.
 - **Against it.** With no overlay, a small program raced a blocking read against a stop of the world over 5 million times, and never stood still. The real machine's host was taking half of its processor time just then, which makes such a gap likelier, but nobody has measured by how much.
 - **Fix.** The lab's daemon reads its calls through Go's poller. `qmesh up` takes no calls that way. A daemon that does not answer `Start` now gets SIGQUIT, and its stacks go in `logs.txt.gz` of the summary, so another hang will name its cause.
-- **Tests.** `TestADaemonBlocksNoThreadToWaitForCalls` and `TestTheSummaryHasTheStacksOfADaemonThatWasGivenUp`. Neither provokes the race, which takes the overlay.
+- **In the product.** `qmesh up` logs every stack and exits if its start takes three minutes, so that its service starts it again. It counts those in single seconds, so a pause is no hang, and a timer always exists.
+- **Tests.** `TestADaemonThatHangsAsItStartsLogsItsStacksAndExits`, `TestADaemonBlocksNoThreadToWaitForCalls` and `TestTheSummaryHasTheStacksOfADaemonThatWasGivenUp`. Neither provokes the race, which takes the overlay.
 - **Not explained.** Another run of the scenario never ended on five machines, and left no record.

@@ -38,6 +38,8 @@ type Config struct {
 	Version string
 	// Abandon, once closed, ends Start's wait for a directory that a command has open.
 	Abandon <-chan struct{}
+	// Waiting, if set, is signalled every few seconds of that wait.
+	Waiting chan struct{}
 
 	// Clock and Network default to the machine's own.
 	Clock   clock.Clock

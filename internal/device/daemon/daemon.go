@@ -19,6 +19,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/side"
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/lease"
@@ -139,7 +140,7 @@ func openAlone(cfg Config) (*Daemon, error) {
 			return nil, err
 		default:
 		}
-		if cfg.Logger != nil {
+		if wait.Signal(cfg.Waiting); cfg.Logger != nil {
 			cfg.Logger.Warn("waiting for a qmesh command to release the database")
 		}
 	}

@@ -143,8 +143,11 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	if a.Configure != nil {
 		a.Configure(&config)
 	}
+	config.Waiting = make(chan struct{}, 1)
+	starting, started := context.WithCancel(context.WithoutCancel(ctx))
+	go watchStart(starting, logger, config.Waiting, func() { flush(); os.Exit(exitFailure) })
 	d, err := daemon.Start(config)
-	if err != nil {
+	if started(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
