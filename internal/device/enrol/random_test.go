@@ -61,7 +61,7 @@ type rollOut struct {
 	// users holds the devices that have each code, and confirmed those that steady has told that it holds their slips.
 	users     map[Ticket][]*machine
 	devices   []*machine
-	confirmed map[wire.Key]bool
+	confirmed map[Use]bool
 }
 
 func TestRandomRollOuts(t *testing.T) {
@@ -82,7 +82,7 @@ func (r *rollOut) play() {
 }
 
 func newRollOut(t *testing.T, seed uint64) *rollOut {
-	r := &rollOut{world: newWorld(t, seed), dice: rand.New(rand.NewPCG(seed, 2)), users: map[Ticket][]*machine{}, confirmed: map[wire.Key]bool{}}
+	r := &rollOut{world: newWorld(t, seed), dice: rand.New(rand.NewPCG(seed, 2)), users: map[Ticket][]*machine{}, confirmed: map[Use]bool{}}
 	r.codes, r.tickets = r.issue(40)
 	r.steady, r.liars = r.hubs[3], r.hubs[:seed%3]
 	r.locked(func() {
@@ -93,7 +93,7 @@ func newRollOut(t *testing.T, seed uint64) *rollOut {
 		}
 		r.steady.lie = func(m *message) { // it only listens in
 			if m.Receipt != nil && m.Receipt.Hub == r.steady.key && m.Receipt.Verdict != unknown {
-				r.confirmed[m.Receipt.Device] = true
+				r.confirmed[Use{Key: m.Receipt.Device, Ticket: m.Receipt.Ticket}] = true
 			}
 		}
 	})
@@ -140,7 +140,7 @@ func (r *rollOut) arrive() {
 // check gathers. No slip may be invented, and none that the steady hub has confirmed may be missed if it answers, unless the code shows two others.
 func (r *rollOut) check() Gathered {
 	var confirmed []*machine
-	r.locked(func() { confirmed = lists.Filter(r.devices, func(d *machine) bool { return r.confirmed[d.key] }) })
+	r.locked(func() { confirmed = lists.Filter(r.devices, func(d *machine) bool { return r.confirmed[Use{Key: d.key, Ticket: d.slip.Ticket()}] }) })
 	up, g := r.steady.node != nil, r.gather(r.tickets...)
 	for ticket, slips := range g.Slips {
 		for _, s := range slips {
