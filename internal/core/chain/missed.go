@@ -17,7 +17,30 @@ type LoggedRemoval struct {
 
 // MissedRemovals finds a ledger's removals for a device that is behind, reading an entry only when it is first asked about.
 // A checkpoint takes twenty times as many bytes to bar a large one's keys as its order does. The zero value has read nothing.
-type MissedRemovals struct{ large, small removalIndex }
+type MissedRemovals struct {
+	large, small removalIndex
+	// sizes holds the bytes of the newest entries, newest first, as they were at the head sized.
+	sizes []int
+	sized wire.Hash
+}
+
+// LateBytes returns the size of the newest entries from a position on. A device that lacks those is sent them whole, or at least the last.
+func (m *MissedRemovals) LateBytes(l *Ledger, position uint64) (bytes int) {
+	if l.Empty() || position > l.head.Header.Position {
+		return 0
+	}
+	if m.sized != l.head.Hash {
+		m.sized, m.sizes = l.head.Hash, nil
+	}
+	lacked := min(l.head.Header.Position-position+1, near)
+	for have := uint64(len(m.sizes)); have < lacked; have++ {
+		m.sizes = append(m.sizes, len(l.disk.get(recordKey(l.head.Header.Position-have))))
+	}
+	for _, size := range m.sizes[:lacked] {
+		bytes += size
+	}
+	return bytes
+}
 
 // Large returns the newest large removals from a position on, oldest first.
 func (m *MissedRemovals) Large(l *Ledger, position uint64) []LoggedRemoval {

@@ -24,20 +24,14 @@ func (l *Ledger) judgesFor(c RemovalCertificate) *removal.Judges {
 	return &removal.Judges{Open: open, Unnamed: l.judges.Unnamed}
 }
 
-// StepsFor returns the piece of a checkpoint that a log of some length needs in order to obey some orders. It is nil if that needs none.
-func (l *Ledger) StepsFor(length uint64, orders []Order) *Checkpoint {
-	var newest uint64
-	for _, s := range SignaturesIn(orders) {
-		if s.Named() {
-			newest = max(newest, s.Under.Position)
-		}
-	}
-	if newest < length {
+// StepsToAdmins returns the piece of a checkpoint that shows a log of some length who the admins are now. It is nil if that knows.
+func (l *Ledger) StepsToAdmins(length uint64) *Checkpoint {
+	c, installed := new(Checkpoint), l.head.admins.Position
+	if installed < length {
 		return nil
 	}
-	c := new(Checkpoint)
 	for step := range l.steps(length) {
-		if c.Steps = append(c.Steps, step); step.Header.Position >= newest && step.sealed() {
+		if c.Steps = append(c.Steps, step); step.Header.Position >= installed && step.sealed() {
 			return c
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 )
 
 const (
@@ -37,8 +36,12 @@ type comparison struct {
 	offer      offer
 	// bulk is open while the peer's summaries hold bulkItem.
 	bulk offer
-	// lacksBulk is set if the peer had missed a large removal when it last said what it holds.
+	// lacksBulk is set if the peer had missed a removal and much else when it last said what it holds.
 	lacksBulk bool
+	// The reply to a summary follows the orders that this device lacks, and is awaited until replyBy.
+	replyBy time.Duration
+	// ordersAskedAt is the length of its log when it last asked for all of those.
+	ordersAskedAt uint64
 	// A list that the peer was asked for has until drawnUntil to start coming. One that it draws itself has the uplink until drawsUntil.
 	drawnUntil, drawsUntil time.Duration
 	// piecesSent counts those of a checkpoint that the peer has been sent.
@@ -124,7 +127,7 @@ func (r *Replica) summarise(l *link, reply bool) {
 		s := r.summary(l)
 		s.Reply = reply
 		if reply && r.offSite(l) {
-			s.Items = with(s.Items, abridgedItem)
+			s.Items, l.replyBy = with(s.Items, abridgedItem), r.now.Boot+siteWait
 		}
 		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
 	}
@@ -146,7 +149,9 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 	// What a peer that is behind announces is pulled only once it has caught up, so it is told to.
 	mustCatchUp := s.Length < r.length() && (s.Reply || len(l.missing) > 0)
 	lacksItems := s.Length == r.length() && s.Reply && exceeds(held.items, s.Items)
-	if mustCatchUp || lacksItems {
+	if mustCatchUp && l.lacksBulk { // after the orders, so that no pull gets ahead of their lists
+		defer r.summarise(l, false)
+	} else if mustCatchUp || lacksItems {
 		r.summarise(l, false)
 	}
 	// A hub that only announces news has had its orders by now, or has logged them. If it has not, its next check shows that.
@@ -173,11 +178,7 @@ func (r *Replica) repairsFor(s summary) (messages []*outgoing) {
 	}
 	asksForLists := s.Reply && !among(s.Items, abridgedItem)
 	logged := r.ordersMissedBy(s.Length, asksForLists)
-	if asksForLists && isBulky(r.missedBy(s.Length)) {
-		if steps := r.ledger.StepsFor(s.Length, slices.Concat(logged, slices.Concat(r.holdings().pending.Removals...))); steps != nil {
-			messages = append(messages, r.pushMessage(chain.Bundle{Checkpoint: steps}))
-		}
-	}
+	messages = r.adminsMissedBy(s.Length, asksForLists)
 	for _, b := range r.urgentBeyond(s.Items, logged) {
 		if !asksForLists { // it will ask for any list that it lacks
 			b = abridge(b)
@@ -221,7 +222,9 @@ func (r *Replica) note(l *link, s summary) error {
 	if !wasAhead && l.summarised && !l.following {
 		l.notBefore = r.now.Boot + grace
 	}
-	l.summarised = true
+	if l.summarised = true; !s.Reply {
+		l.replyBy = 0
+	}
 	return nil
 }
 

@@ -9,12 +9,16 @@ import (
 
 // A device that has missed a large removal gets it as if it were new, however old it is: the order
 // comes first, its list is packed, and the devices of a site take turns to fetch it.
+// So does a device whose removals would otherwise wait behind large entries of any kind.
 
 // bulkyKeys is the most removed keys that all of a site's borders may fetch at once. Four whole copies take 4 s at 256 kbit/s.
 const bulkyKeys = 1024
 
-// A small removal's order takes as many bytes as keysPerOrder removed keys do in a checkpoint. The newest alwaysSent go ahead of it in any case.
-const keysPerOrder, alwaysSent = 4, 256
+// heavyBytes is the same limit for entries.
+const heavyBytes = 64 << 10
+
+// A small removal's order takes about orderBytes, and a removed key in a checkpoint removedKeyBytes. The newest alwaysSent orders go ahead of it in any case.
+const orderBytes, removedKeyBytes, alwaysSent = 740, 185, 256
 
 func keysIn(removals []chain.LoggedRemoval) (keys int) {
 	for _, removal := range removals {
@@ -33,14 +37,42 @@ func (r *Replica) missedBy(length uint64) []chain.LoggedRemoval {
 	return r.missed.Large(r.ledger, length)
 }
 
+// isFarBehind reports whether a log of some length lacks so much that a thin uplink would be slow to bring it.
+func (r *Replica) isFarBehind(length uint64) bool {
+	return length > 0 && (r.missed.LateBytes(r.ledger, length) > heavyBytes || isBulky(r.missedBy(length)))
+}
+
+// lacksBulk reports whether it is, and lacks a removal too.
+func (r *Replica) lacksBulk(length uint64) bool {
+	if !r.isFarBehind(length) {
+		return false
+	}
+	return len(r.missedBy(length))+len(r.ledger.Unlogged()) > 0 || len(r.missed.Small(r.ledger, length)) > 0
+}
+
+// adminsMissedBy returns the messages that let a log of some length obey today's admins before it has caught up.
+// They come over every one of a site's links, and so must be short, unless it is the peer's turn to fetch.
+func (r *Replica) adminsMissedBy(length uint64, itsTurn bool) []*outgoing {
+	if !r.isFarBehind(length) {
+		return nil
+	}
+	steps := r.ledger.StepsToAdmins(length)
+	if steps == nil {
+		return nil
+	}
+	if m := r.pushMessage(chain.Bundle{Checkpoint: steps}); itsTurn || len(m.whole) <= maxPush {
+		return []*outgoing{m}
+	}
+	return nil
+}
+
 // noteMissed follows a peer's word on the length of its log, and makes ready to pack what it lacks. l may be nil.
 func (r *Replica) noteMissed(l *link, length uint64) {
 	if l == nil || !l.member {
 		return
 	}
-	missed := r.missedBy(length)
-	l.lacksBulk = isBulky(missed)
-	for _, large := range missed {
+	l.lacksBulk = r.lacksBulk(length)
+	for _, large := range r.missedBy(length) {
 		r.keepGone(large.Position, large.Order.Keys)
 	}
 }
@@ -53,20 +85,21 @@ func (r *Replica) mayLackList(l *link) bool {
 	if l.summarised || !r.offSite(l) || !slices.Contains(r.v.around.Hubs, r.self) {
 		return false
 	}
-	return r.ledger.Roster().Removals().Count > bulkyKeys && isBulky(r.missedBy(1))
+	removed := r.ledger.Roster().Removals().Count
+	return removed > bulkyKeys && isBulky(r.missedBy(1)) || removed > 0 && r.missed.LateBytes(r.ledger, 1) > heavyBytes
 }
 
 // ordersMissedBy returns those of the newest entries that a log of some length lacks, and of any older large removals.
-// A checkpoint that brings a bulky removal is slow to bring the others too, so their orders go as well. They come over
+// A checkpoint that is slow to come is slow to bring the others too, so their orders go as well. They come over
 // every one of a site's links, and so are few, unless it is the peer's turn to fetch.
 func (r *Replica) ordersMissedBy(length uint64, itsTurn bool) []chain.Order {
 	if length == 0 || length >= r.length() {
 		return nil
 	}
 	older := r.missedBy(length)
-	if isBulky(older) {
+	if r.isFarBehind(length) {
 		small := r.missed.Small(r.ledger, length)
-		switch checkpointIsShorter := len(small)*keysPerOrder > keysIn(older)+keysIn(small); {
+		switch checkpointIsShorter := len(small)*orderBytes > (keysIn(older)+keysIn(small))*removedKeyBytes+r.missed.LateBytes(r.ledger, r.position()); {
 		case !itsTurn:
 			small = small[max(0, len(small)-maxOutcomes):]
 		case checkpointIsShorter:

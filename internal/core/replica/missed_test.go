@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -120,14 +121,19 @@ func TestOldTheftsDoNotWaitForTheCheckpointOfALargeRemoval(t *testing.T) {
 	}
 }
 
+// replaceAdmins replaces a whole quorum.
+func (m *mesh) replaceAdmins(hub *device) {
+	for i, old := range slices.Clone(m.org.Admins[:5]) {
+		hub.take(records(m.org.Append(m.org.Change(roster.Change{AddAdmins: []roster.Admin{m.org.Admin(fmt.Sprint("successor", i))}}))))
+		hub.take(records(m.org.Append(m.org.Change(roster.Change{DropAdmins: []wire.Key{old.Public()}}))))
+	}
+}
+
 // No answer comes, so nor does the checkpoint.
 func TestRemovalsByUnheardOfAdminsDoNotWaitForTheCheckpoint(t *testing.T) {
 	m := newMesh(t, 4, 601)
 	site, hubs := m.darkSite()
-	for i, old := range slices.Clone(m.org.Admins[:5]) {
-		hubs[0].take(records(m.org.Append(m.org.Change(roster.Change{AddAdmins: []roster.Admin{m.org.Admin(fmt.Sprint("successor", i))}}))))
-		hubs[0].take(records(m.org.Append(m.org.Change(roster.Change{DropAdmins: []wire.Key{old.Public()}}))))
-	}
+	m.replaceAdmins(hubs[0])
 	keys, _ := m.leavers(4, 601)
 	m.decide(hubs[0], keys)
 	keys = append(keys, m.org.Key(laptop(2, 1)))
@@ -155,4 +161,68 @@ func TestRemovalsByUnheardOfAdminsDoNotWaitForTheCheckpoint(t *testing.T) {
 	m.tamper = nil
 	m.link(site[1], site[0])
 	m.await("the site catches up", time.Minute, every((*device).atHead, site...))
+}
+
+// An answer would take the uplink for a minute, so nothing that is sent behind one arrives.
+func TestRemovalsDoNotWaitBehindALargeEnrolment(t *testing.T) {
+	enrol := func(m *mesh, hub *device, name string, count int) (keys []wire.Key) {
+		var devices []chaintest.Device
+		for i := range count {
+			devices, keys = append(devices, newcomer(fmt.Sprint(name, i))), append(keys, m.org.Key(fmt.Sprint(name, i)))
+		}
+		hub.take(records(m.org.Append(m.org.Add(devices...))))
+		return keys
+	}
+	steal := func(m *mesh, hub *device, count int) (keys []wire.Key) {
+		for i := range count {
+			keys = append(keys, m.org.Key(laptop(2, 1+i)))
+			m.decide(hub, keys[i:])
+		}
+		return keys
+	}
+	for name, missed := range map[string]func(m *mesh, hub *device) []wire.Key{
+		"old thefts": func(m *mesh, hub *device) []wire.Key {
+			keys := steal(m, hub, 40)
+			for i := range 33 {
+				enrol(m, hub, fmt.Sprint("later-", i, "-"), 1)
+			}
+			return keys
+		},
+		"a long list with new members": func(m *mesh, hub *device) []wire.Key {
+			known, _ := m.leavers(4, 101)
+			m.decide(hub, lists.SortedSet(append(enrol(m, hub, "new-", 50), known...)))
+			return known
+		},
+		"a theft after a change of admins": func(m *mesh, hub *device) []wire.Key {
+			m.replaceAdmins(hub)
+			return steal(m, hub, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 4, 101)
+			site, hubs := m.darkSite()
+			keys := missed(m, hubs[0])
+			enrol(m, hubs[0], "many-", 800)
+			m.run(3*time.Minute, nil)
+			for _, hub := range hubs {
+				hub.Survey(hub.time(), lease.Surroundings{Hubs: keysOf(hubs)})
+			}
+			full := false
+			m.tamper = func(from, to *device, body []byte) []byte {
+				if slices.Contains(hubs, from) && slices.Contains(site, to) {
+					if full = full || kindOf(body).Unpacked() == replica.KindAnswer && len(body) > 32<<10; full {
+						return nil
+					}
+				}
+				return body
+			}
+			for i, d := range site {
+				m.link(d, hubs[i])
+			}
+			m.await("the site bars every key", 10*time.Second, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
+			m.tamper = nil
+			m.await("the site catches up", time.Minute, every((*device).atHead, site...))
+		})
+	}
 }

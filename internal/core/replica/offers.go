@@ -81,13 +81,18 @@ func (r *Replica) takeOffers() {
 		if !r.near(l.peer) {
 			r.draw(l)
 		}
-		s := r.summary(l)
-		l.offer.open, s.Reply = false, true
-		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
+		r.askForOrders(l)
 	}
 	if len(r.unlinked) > 0 {
 		r.inviteOfferers()
 	}
+}
+
+// askForOrders asks for all that this device lacks, with their lists.
+func (r *Replica) askForOrders(l *link) {
+	s := r.summary(l)
+	l.offer.open, l.ordersAskedAt, s.Reply = false, r.length(), true
+	r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
 }
 
 func (r *Replica) draw(l *link) {
@@ -114,14 +119,15 @@ func (r *Replica) mayPullList(l *link) bool {
 	if _, midway := r.arriving(l); midway {
 		return r.due(r.now.Boot + turn)
 	}
-	return r.due(l.drawnUntil) && r.mayCrossUplink(l.peer, l.bulk)
+	return r.due(max(l.drawnUntil, l.replyBy)) && r.mayCrossUplink(l.peer, l.bulk)
 }
 
 // bringsList reports whether a pull would bring a long list over the uplink, in its entry, its order or a checkpoint. It then takes its turn with the offers.
 func (r *Replica) bringsList(l *link) bool {
-	byCheckpoint := l.length > r.length()+maxOutcomes
-	return l.bulk.open && (len(r.lists) == 0 || byCheckpoint) && r.offSite(l)
+	return l.bulk.open && (len(r.lists) == 0 || r.needsCheckpoint(l)) && r.offSite(l)
 }
+
+func (r *Replica) needsCheckpoint(l *link) bool { return l.length > r.length()+maxOutcomes }
 
 // offSite reports whether a link is known to leave this device's LAN.
 func (r *Replica) offSite(l *link) bool { return r.v.around != nil && !r.near(l.peer) }

@@ -211,11 +211,16 @@ func (r *Replica) askForWhole(from wire.Key, kind Kind, unknown []keypack.Prefix
 		l.answered(r.now.Boot, false)
 		l.requeue(r.now.Boot)
 	}
+	r.send(l.peer, Frame(KindUnread, wire.Encode(unknown)))
+	if r.drawn == l && kind == KindUrgent { // it keeps its turn for the uplink, or a pull would take that
+		r.draw(l)
+		r.askForOrders(l)
+		return
+	}
 	if r.drawn == l {
 		r.drawn = nil
 	}
 	l.offer, l.drawnUntil, l.unsure = offer{}, 0, true
 	r.stir(l)
-	r.send(l.peer, Frame(KindUnread, wire.Encode(unknown)))
 	r.summarise(l, true)
 }

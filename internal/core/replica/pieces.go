@@ -15,6 +15,9 @@ type pieces struct {
 	proving int
 }
 
+// onlyAdmins reports whether no more has come than goes ahead of a peer's orders.
+func (p *pieces) onlyAdmins() bool { return len(p.taken) == 1 && p.taken[0].Head == nil }
+
 // keepPiece follows the adding of a bundle whose checkpoint, if any, is c. advanced says that c brought something new.
 func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, news chain.News) {
 	p := &r.pieces

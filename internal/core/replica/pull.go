@@ -145,7 +145,7 @@ func (r *Replica) fetchFrom(members bool) {
 	switch {
 	case l == nil:
 		l, budget = old, backfillBudget
-	case mine > 0 && l.length > mine+maxOutcomes && r.progress.target == 0:
+	case mine > 0 && r.needsCheckpoint(l) && (r.progress.target == 0 || r.pieces.onlyAdmins()):
 		budget = firstPieceBudget
 	}
 	if l != nil {
@@ -162,7 +162,9 @@ func (r *Replica) ask(l *link, budget int) {
 		r.extendPatience(l)
 	}
 	if r.bringsList(l) {
-		r.draw(l)
+		if r.draw(l); l.ordersAskedAt != r.length() {
+			r.askForOrders(l)
+		}
 	}
 	arrived, _ := r.arriving(l)
 	l.flow = flow{began: arrived, arrived: arrived}
