@@ -140,7 +140,9 @@ func (r *rollOut) arrive() {
 // check gathers. No slip may be invented, and none that the steady hub has confirmed may be missed if it answers, unless the code shows two others.
 func (r *rollOut) check() Gathered {
 	var confirmed []*machine
-	r.locked(func() { confirmed = lists.Filter(r.devices, func(d *machine) bool { return r.confirmed[Use{Key: d.key, Ticket: d.slip.Ticket()}] }) })
+	r.locked(func() {
+		confirmed = lists.Filter(r.devices, func(d *machine) bool { return r.confirmed[Use{Key: d.key, Ticket: d.slip.Ticket()}] })
+	})
 	up, g := r.steady.node != nil, r.gather(r.tickets...)
 	for ticket, slips := range g.Slips {
 		for _, s := range slips {
