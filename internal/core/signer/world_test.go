@@ -22,6 +22,7 @@ type world struct {
 	destroyed bool // the admins pass --vouchers-destroyed
 	vouches   bool // the admins pass --never-saved whenever that helps, even if it is false
 	sparing   int  // admins 1 to this have keys at agents
+	oldAgents bool // which know no notices
 	// unheard holds the old vouchers that were silent in the roll call.
 	unheard []wire.Key
 	testing.TB
@@ -59,7 +60,7 @@ func (w *world) begin(admin int, at *chain.Ledger) *signer.Session {
 		return secret.Envelope{Commitment: s.Commitment()}, nil
 	}
 	w.now += w.tick
-	return signer.Admin{Now: time.UnixMilli(1e6 + w.now), Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap, VouchersDestroyed: w.destroyed, Unheard: w.unheard, Sparing: admin <= w.sparing}.Begin(at)
+	return signer.Admin{Now: time.UnixMilli(1e6 + w.now), Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap, VouchersDestroyed: w.destroyed, Unheard: w.unheard, Sparing: admin <= w.sparing, OldAgent: w.oldAgents}.Begin(at)
 }
 
 // finish signs, hands the result to a device, and returns what held the admin up.

@@ -211,7 +211,7 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Unheard: s.unheard, Sparing: s.hasAgent(), Awaited: s.awaited}.Begin(l)
+	session := signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed, Unheard: s.unheard, Sparing: s.hasAgent(), OldAgent: !s.isAgent && s.key.HasOldAgent(), Awaited: s.awaited}.Begin(l)
 	s.word.give(session)
 	return session
 }
