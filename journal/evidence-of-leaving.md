@@ -29,6 +29,21 @@ A departure is weighed once, in the run that finds it. **A doubt then lasts** un
 
 A file has only its date, which `cp` renews. So the memory also holds the digests of 500 earlier files.
 
+## An old export that no run has seen
+
+Digests miss an export that was never synced, or that was saved again with other bytes. But such a file undoes the latest things that the sync has learnt. So a file is evidence against a person only if it bears out some arrival or departure that is no older than that person's own arrival.
+
+The random firm was given one of its last twelve lists, with a new date and digest. These are the trials that removed a working person's device:
+
+| list | a run after each event, of 2,400 | after every fourth, of 600 |
+|---|---|---|
+| with ids, before | 1,855 | 460 |
+| with ids, counting only first arrivals | 494 | 203 |
+| with ids, counting returns too | 0 | 135 |
+| bare names, before and after | 308, 0 | 55, 23 |
+
+Of 600 devices that true lists removed with nobody present, 10 now wait for a person. Those are of the last person to come, if nothing else has changed since.
+
 ## What the random test found
 
 `TestYearsOfHiresLeaversAndFaults` plays 60 events for each seed, on bare names, a file with ids and three replicas. The first design passed every tester's script, and still removed a working person's device in 3 of 150 seeds:
@@ -56,6 +71,6 @@ Now the check takes the member from the scan that lists it, the memory is read m
 
 ## What cannot be told
 
-- A list with no ids that drops a name in one run, and gains the new one only in a later run. The first run looks just like a plain leaver.
-- An old file with a new date, if no run has seen that file.
+- A list with no ids that drops a name in one run, and gains the new one only in a later run. `ann, zoe` and then `zoe` is all that the second run has, whether Ann has left or is about to return as Anne. Only a grace period parts them, and every leaver would keep access for that long.
+- An old file with a new date, from before the first run or from between two runs. After `zoe` and then `sam, tom, zoe`, the list `tom, zoe` is the same whether Sam has left or it was exported between Tom's first day and Sam's.
 - A replica that is over a week behind and has later accounts of its own, or such a replica of any age behind one address and certificate.

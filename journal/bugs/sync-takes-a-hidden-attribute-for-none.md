@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model).
 - **How it showed.** A global catalog gives no `accountExpires`, so a locum stayed with no alert. So did a locked leaver, where OpenLDAP's rules hid the lock.
 - **Cause.** Only a missing `userAccountControl` was noticed.
-- **Fix.** Active Directory gives every user an `accountExpires`, so its lack raises an alert. OpenLDAP is asked to compare its three attributes on one entry of each page, which shows whether they are hidden. Other leavers still go.
-- **Cost.** A forest must add the attribute to its catalog. An attribute that 389 or FreeIPA hides is still unseen.
+- **Fix.** Active Directory gives every user an `accountExpires`, so its lack raises an alert. Other servers are asked to compare `nsAccountLock`, and OpenLDAP its own three attributes, on one entry of each page, which shows whether they are hidden. Other leavers still go.
+- **Cost.** A forest must add the attribute to its catalog. The account needs the right to compare. That is tested only against OpenLDAP, and a hidden `krbPrincipalExpiration` is still unseen.
 - **Test.** `TestAStateThatCannotBeReadIsNotActive`.

@@ -23,6 +23,8 @@ const (
 	Quota = 16
 	// MaxBytes leaves a message room for the approvals.
 	MaxBytes = 24 << 10
+	// maxLapsed bounds the removals that a device keeps in sight after their time.
+	maxLapsed = 4 * Quota
 	// A neighbour that was behind in the log refuses a request. So it is sent again, after firstRepeat and then ever later.
 	firstRepeat = 2 * time.Second
 )
@@ -73,6 +75,8 @@ type posting struct {
 type Board struct {
 	host Host
 	open []*posting // oldest first
+	// lapsed holds the latest removals that ran out of time, for as long as they leave a device in.
+	lapsed []*posting
 	// ended holds the dismissed ones for as long as they may be open elsewhere.
 	ended []*posting
 	// last holds each delegate's request with the highest uses.
@@ -91,6 +95,13 @@ func (b *Board) Open() (open []Request) {
 	}
 	return open
 }
+
+// Lapsed returns the removals that no agent can approve any more, and that nobody has answered. The admins are still to hear of those.
+func (b *Board) Lapsed() []Request {
+	return lists.Map(lists.Filter(b.lapsed, b.leavesIn), func(p *posting) Request { return p.Request })
+}
+
+func (b *Board) leavesIn(p *posting) bool { return len(p.Uncut(b.host.Ledger())) > 0 }
 
 func (b *Board) stands(p *posting) bool {
 	l := b.host.Ledger()
@@ -195,21 +206,23 @@ func (b *Board) admit(now time.Duration, from wire.Key, in Request) error {
 // Review ends the requests that are dismissed, so that no agent sees them and no neighbour is sent them.
 // A neighbour may hold a request and have missed the report on it, so each is told.
 func (b *Board) Review() {
-	for _, p := range lists.Filter(b.open, func(p *posting) bool { return b.host.Dismissed(p.Request) }) {
-		b.open, b.ended = lists.Without(b.open, []*posting{p}), append(b.ended, p)
+	for _, p := range lists.Filter(slices.Concat(b.open, b.lapsed), func(p *posting) bool { return b.host.Dismissed(p.Request) }) {
+		b.open, b.lapsed = lists.Without(b.open, []*posting{p}), lists.Without(b.lapsed, []*posting{p})
+		b.ended = append(b.ended, p)
 		for _, peer := range b.host.Links() {
 			b.host.SendDismissal(peer, p.Request)
 		}
 	}
 }
 
-// Dismiss ends the open request that a dismissal names, if there is one. Any admin may sign that, and so may the request's delegate.
+// Dismiss ends the request that a dismissal names, if there is one. Any admin may sign that, and so may the request's delegate.
 func (b *Board) Dismiss(d reports.Dismissal) error {
-	i, l := indexOf(b.open, d.Report), b.host.Ledger()
+	held := slices.Concat(b.open, b.lapsed)
+	i, l := indexOf(held, d.Report), b.host.Ledger()
 	if i < 0 {
 		return nil
 	}
-	r := b.open[i].Request
+	r := held[i].Request
 	if d.Admin != r.Change.Warrant.Key && !l.Roster().Authority().IsAdmin(d.Admin) {
 		return fmt.Errorf("%w: only an admin or %s can end that request", wire.ErrForged, r.Change.Warrant.Name)
 	}
@@ -236,8 +249,11 @@ func (b *Board) LinkUp(peer wire.Key) {
 
 // Step does whatever is due, and returns when it next has work.
 func (b *Board) Step(now time.Duration) time.Duration {
-	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return now >= p.arrived+roster.RequestLifetime || !b.stands(p) })
-	b.ended = slices.DeleteFunc(b.ended, func(p *posting) bool { return now >= p.arrived+roster.RequestLifetime })
+	late := func(p *posting) bool { return now >= p.arrived+roster.RequestLifetime }
+	b.lapsed = lists.Filter(append(b.lapsed, lists.Filter(b.open, late)...), b.leavesIn)
+	b.lapsed = b.lapsed[max(0, len(b.lapsed)-maxLapsed):]
+	b.open = slices.DeleteFunc(b.open, func(p *posting) bool { return late(p) || !b.stands(p) })
+	b.ended = slices.DeleteFunc(b.ended, late)
 	wake := pace.Never
 	for _, p := range b.open {
 		if now >= p.repeatAt {

@@ -226,3 +226,23 @@ func TestARestoredDelegateLearnsWhichUsesAreGone(t *testing.T) {
 		t.Errorf("%d are open, and %v are taken", len(desk.Open()), desk.Taken())
 	}
 }
+
+// While a device has no room for another report, the tools and webhooks know of a stalled removal only from the board.
+func TestARemovalThatHasLapsedStaysInSightUntilItIsAnswered(t *testing.T) {
+	d := newDevice()
+	stolen := d.org.Key("clinic-1-device-1")
+	theft, falseAlarm := d.removal(0, stolen), d.removal(1, d.org.Key("clinic-2-device-1"))
+	if err := errors.Join(d.Receive(0, source, theft), d.Receive(0, source, falseAlarm), d.Receive(0, source, d.request(2, ""))); err != nil {
+		t.Fatal(err)
+	}
+	if d.Step(roster.RequestLifetime); len(d.Open()) > 0 || len(d.Lapsed()) != 2 {
+		t.Fatalf("%d are open, and %d have lapsed", len(d.Open()), len(d.Lapsed()))
+	}
+	dismissal, _ := reports.Dismiss(d.org.Scope, d.org.Admins[0], falseAlarm.Tally.Change)
+	if err := d.Dismiss(dismissal); err != nil || len(d.Lapsed()) != 1 || d.Lapsed()[0].Tally.Change != theft.Tally.Change {
+		t.Errorf("%v, and %+v have lapsed", err, d.Lapsed())
+	}
+	if _, err := d.ledger.Add(d.org.Removal([]wire.Key{stolen}, d.org.Admins...)); err != nil || len(d.Lapsed()) > 0 {
+		t.Errorf("%v, and %+v have lapsed", err, d.Lapsed())
+	}
+}

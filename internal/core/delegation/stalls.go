@@ -13,8 +13,11 @@ import (
 
 // Asked starts the reason of each report on a request that has stalled. A report has no other field in which to name one.
 func (r Request) Asked() string {
-	return fmt.Sprintf("%s asked for this in request %s", r.Change.Warrant.Name, r.Tally.Change.Short())
+	return AskedBy(r.Change.Warrant.Name) + r.Tally.Change.Short()
 }
+
+// AskedBy starts Asked for all of a delegate's requests.
+func AskedBy(delegate string) string { return delegate + " asked for this in request " }
 
 // DismissedIn returns a report on the request that an admin has called a false alarm, with the dismissal. That ends the whole request.
 func (r Request) DismissedIn(b *reports.Book) (_ reports.Message, dismissed bool) {

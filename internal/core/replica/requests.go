@@ -127,6 +127,9 @@ func (r *Replica) Requests() ([]delegation.Request, []roster.Uses) {
 	return r.v.board.Open(), taken
 }
 
+// Lapsed returns the delegates' removals that have run out of time unanswered.
+func (r *Replica) Lapsed() []delegation.Request { return r.v.board.Lapsed() }
+
 const usesPrefix = "uses/"
 
 // noteUses stores the highest uses that a delegate has asked with. They are gone even if a restart loses the request.

@@ -14,6 +14,8 @@ import (
 type Delegating interface {
 	// Requests returns what delegates have asked for.
 	Requests(ctx context.Context) (Requests, error)
+	// Lapsed returns their removals that have run out of time unanswered.
+	Lapsed(ctx context.Context) ([]delegation.Request, error)
 	// Request spreads a delegate's request, or approvals of one.
 	Request(ctx context.Context, r delegation.Request) error
 	// Alert spreads a delegate's alert.
@@ -34,6 +36,10 @@ func delegatingHandlers(s Service) map[string]http.HandlerFunc {
 			all, err := s.Requests(ctx)
 			return wire.Encode(all), err
 		}),
+		"lapsed": ask(func(ctx context.Context) ([]byte, error) {
+			lapsed, err := s.Lapsed(ctx)
+			return wire.Encode(Requests{Open: lapsed}), err
+		}),
 		"request": answer(func(ctx context.Context, encoded []byte) (none struct{}, _ error) {
 			r, err := wire.Decode[delegation.Request](encoded)
 			if err != nil {
@@ -52,6 +58,16 @@ func (c *Client) Requests(ctx context.Context) (Requests, error) {
 		return Requests{}, err
 	}
 	return wire.Decode[Requests](encoded)
+}
+
+// Lapsed implements Service.
+func (c *Client) Lapsed(ctx context.Context) ([]delegation.Request, error) {
+	encoded, err := call[[]byte](ctx, c, "lapsed", struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	lapsed, err := wire.Decode[Requests](encoded)
+	return lapsed.Open, err
 }
 
 // Request implements Service.

@@ -25,6 +25,11 @@ func (d *Daemon) Requests(context.Context) (api.Requests, error) {
 	})
 }
 
+// Lapsed implements api.Service.
+func (d *Daemon) Lapsed(context.Context) ([]delegation.Request, error) {
+	return ask(d, func(r *replica.Replica, _ clock.Time) ([]delegation.Request, error) { return r.Lapsed(), nil })
+}
+
 // Request implements api.Service.
 func (d *Daemon) Request(_ context.Context, request delegation.Request) error {
 	if d.mesh == nil {
@@ -52,7 +57,7 @@ func (d *Daemon) Alert(_ context.Context, a delegation.Alert) error {
 func requestMatters(r *replica.Replica) (matters []notify.Matter) {
 	open, _ := r.Requests()
 	reported := lists.Map(r.OpenReports(), func(report reports.Report) wire.Key { return report.Claim.Device })
-	for _, request := range open {
+	for _, request := range append(open, r.Lapsed()...) {
 		if text, unseen := request.Unreported(r.Ledger(), reported); unseen {
 			id, first := request.Tally.Change.Short(), request.Uncut(r.Ledger())[0]
 			e := view.Event{Kind: view.Waiting, ID: id, Device: r.Ledger().Roster().Label(first), Key: first, Detail: text}

@@ -99,13 +99,13 @@ anything that would keep your key from voting.`,
 
 // stalledRemovals warns of each delegate's removal that is overdue, and that no report tells of.
 func stalledRemovals(ctx context.Context, svc api.Service, l *chain.Ledger) (warnings []string, _ error) {
-	requests, err := svc.Requests(ctx)
-	if err != nil || len(requests.Open) == 0 {
+	requests, err := unanswered(ctx, svc)
+	if err != nil || len(requests) == 0 {
 		return nil, err
 	}
 	open, err := svc.Reports(ctx)
 	reported := lists.Map(open, func(r api.Report) wire.Key { return r.Key })
-	for _, r := range requests.Open {
+	for _, r := range requests {
 		if text, unseen := r.Unreported(l, reported); unseen && time.Since(r.Change.Proposed()).Abs() >= agentPatience {
 			warnings = append(warnings, "WARNING: "+text+".")
 		}

@@ -86,16 +86,16 @@ func (s *sitting) approveReports(ctx context.Context, ids []string) (others []st
 
 // approveRequests does the same for the delegates' requests to cut a device off, which the agents have yet to put in the queue.
 func (s *sitting) approveRequests(ctx context.Context, ids []string) (others []string, err error) {
-	requests, err := s.svc.Requests(ctx)
+	requests, err := unanswered(ctx, s.svc)
 	for _, id := range ids {
-		i := slices.IndexFunc(requests.Open, func(r delegation.Request) bool {
+		i := slices.IndexFunc(requests, func(r delegation.Request) bool {
 			return len(id) >= minID && startsID(id, r.Tally.Change) && !lists.Every(r.Change.Remove, s.ledger.Barred)
 		})
 		if i < 0 || slices.ContainsFunc(s.view.Survey().Waiting, func(item signer.Item) bool { return startsID(id, item.Hash()) }) {
 			others = append(others, id)
 			continue
 		}
-		asked := requests.Open[i].Change
+		asked := requests[i].Change
 		s.notef("%s asked for this, and too few agents approved. It now takes a quorum of admins.", asked.Warrant.Name)
 		if err := s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: asked.Remove, Reason: asked.Reason}}); err != nil {
 			return nil, err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/outcome"
@@ -16,10 +18,17 @@ import (
 
 // A delegate's request may land from outside the queue, so it can be seen and rejected there.
 
-// requestsOutside returns the open requests that are neither in the queue nor in force.
-func requestsOutside(ctx context.Context, svc api.Service, l *chain.Ledger, waiting []signer.Item) ([]delegation.Request, error) {
+// unanswered returns the open requests, and the removals that have lapsed.
+func unanswered(ctx context.Context, svc api.Service) ([]delegation.Request, error) {
 	requests, err := svc.Requests(ctx)
-	return lists.Filter(requests.Open, func(r delegation.Request) bool {
+	lapsed, _ := svc.Lapsed(ctx) // release 9ee9c0cb keeps none
+	return append(lapsed, requests.Open...), err
+}
+
+// requestsOutside returns the unanswered requests that are neither in the queue nor in force.
+func requestsOutside(ctx context.Context, svc api.Service, l *chain.Ledger, waiting []signer.Item) ([]delegation.Request, error) {
+	requests, err := unanswered(ctx, svc)
+	return lists.Filter(requests, func(r delegation.Request) bool {
 		return !r.InForce(l) && !slices.ContainsFunc(waiting, func(item signer.Item) bool { return item.Hash() == r.Tally.Change })
 	}), err
 }
@@ -42,6 +51,9 @@ func describeRequest(l *chain.Ledger, r delegation.Request, full bool) string {
 	what := signer.Summary(l.Roster(), &c)
 	if full {
 		what = lists.Few(signer.Describe(l.Roster(), &c), delegation.MaxBytes)
+	}
+	if time.Since(c.Proposed()) > roster.RequestLifetime {
+		return fmt.Sprintf("Request %s by %s has lapsed: %s.", r.Tally.Change.Short(), r.Change.Warrant.Name, what)
 	}
 	return fmt.Sprintf("Request %s by %s is open outside the queue, and may still land: %s. %d of the %d agents that it needs have approved. To end it, run 'qmesh reject %[1]s'.",
 		r.Tally.Change.Short(), r.Change.Warrant.Name, what, min(len(r.Tally.Approvals), l.Roster().Authority().K), l.Roster().Authority().K)

@@ -34,6 +34,8 @@ type staffSync struct {
 	alertAfter time.Duration
 	// unchecked holds the plan's owners whom the admins are to hear of.
 	unchecked []string
+	// outdated names the open reports that they are to dismiss.
+	outdated []string
 	// sound is set once the run has a plan that it may carry out.
 	sound bool
 	// unreachable means that the server could not be read.
@@ -178,7 +180,7 @@ func (y *staffSync) sync(ctx context.Context) error {
 	}
 	y.sound, y.unchecked = true, plan.Unchecked
 	if !y.dryRun {
-		err = y.carryOut(ctx, plan)
+		err = together(y.carryOut(ctx, plan), y.findOutdatedReports(ctx, plan))
 	}
 	return together(err, leftAlone(plan), stale)
 }

@@ -12,8 +12,10 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/core/delegation"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/staff"
 )
 
 const (
@@ -34,12 +36,34 @@ func (y *staffSync) tellAdmins(ctx context.Context, failure error) error {
 	if owners := lists.Map(y.unchecked, func(owner string) string { return fmt.Sprintf("%.40q", owner) }); len(owners) > 0 {
 		lines = append(lines, fmt.Sprintf("check the devices of %s, whom the directory cannot follow; run the sync by hand to list and accept them", lists.Few(owners, 3)))
 	}
+	if len(y.outdated) > 0 {
+		lines = append(lines, fmt.Sprintf("dismiss the reports %s, whose devices are no longer to go", lists.Few(y.outdated, 3)))
+	}
 	if err := y.alert(ctx, strings.Join(lines, "; ")); err != nil {
 		return together(failure, fmt.Errorf("the admins were NOT told of this run: %w", err))
 	} else if len(lines) > 0 {
 		y.notef("An alert is on its way to the admins.")
 	}
 	return failure
+}
+
+// findOutdatedReports notes the reports that earlier requests have raised on devices which are to stay. Only an admin can close one.
+func (y *staffSync) findOutdatedReports(ctx context.Context, p staff.Plan) error {
+	g, _ := y.view.Delegation()
+	open, err := y.svc.Reports(ctx)
+	for _, r := range open {
+		isIt := func(f staff.Finding) bool { return f.Key == r.Key }
+		stays := !slices.ContainsFunc(p.Remove, isIt) && !slices.ContainsFunc(lists.Filter(p.Keep, staff.Finding.NeedsAPerson), isIt)
+		if stays && g != nil && strings.HasPrefix(r.Reason, delegation.AskedBy(g.Name)) && givesLeaversReason(r.Reason) {
+			y.outdated = append(y.outdated, fmt.Sprintf("%s (%s)", r.ID, r.Device))
+		}
+	}
+	return err
+}
+
+// givesLeaversReason allows for a long report having been cut short.
+func givesLeaversReason(report string) bool {
+	return strings.HasSuffix(report, leaversReason) || len(report) > reports.MaxReason-utf8.UTFMax
 }
 
 // alert tells the mesh how this run went, and when the next is due. Since that reaches every device, it
@@ -79,7 +103,7 @@ func (y *staffSync) alert(ctx context.Context, text string) error {
 
 // withdrawal starts every alert for as long as a request that was taken back could still be approved somewhere.
 func (y *staffSync) withdrawal() string {
-	maps.DeleteFunc(y.memory.Withdrawn, func(_ string, made time.Time) bool { return time.Since(made) > roster.RequestLifetime })
+	maps.DeleteFunc(y.memory.Withdrawn, func(_ string, at time.Time) bool { return time.Since(at) > roster.RequestLifetime })
 	if len(y.memory.Withdrawn) == 0 {
 		return ""
 	}

@@ -88,14 +88,14 @@ func (y *staffSync) carryOut(ctx context.Context, p staff.Plan) error {
 }
 
 // withdraw takes back each earlier request that names a device which is no longer to go, as when an account has been mended.
-// That is safe on any list, so a run that is refused does it too. The agents may refuse a request only for now, so every open one counts.
+// That is safe on any list, so a run that is refused does it too. The agents may refuse a request only for now, so every unanswered one counts.
 func (y *staffSync) withdraw(ctx context.Context, p staff.Plan) error {
 	if y.dryRun {
 		return nil
 	}
-	requests, err := y.svc.Requests(ctx)
+	requests, err := unanswered(ctx, y.svc)
 	going := lists.Map(p.Remove, func(f staff.Finding) wire.Key { return f.Key })
-	outdated := lists.Filter(requests.Open, func(r delegation.Request) bool {
+	outdated := lists.Filter(requests, func(r delegation.Request) bool {
 		return y.ownRemoval(r) && r.Change.Reason == leaversReason && len(lists.Without(r.Uncut(y.ledger), going)) > 0
 	})
 	if err != nil || len(outdated) == 0 {
@@ -105,7 +105,7 @@ func (y *staffSync) withdraw(ctx context.Context, p staff.Plan) error {
 		y.memory.Withdrawn = map[string]time.Time{}
 	}
 	for _, r := range outdated {
-		y.memory.Withdrawn[r.Tally.Change.Short()] = time.UnixMilli(r.Change.Made)
+		y.memory.Withdrawn[r.Tally.Change.Short()] = time.Now()
 	}
 	y.notef("Withdrawing %s, since a device is no longer to go.", count(len(outdated), "earlier request"))
 	return together(y.alert(ctx, ""), y.remember(y.memory))

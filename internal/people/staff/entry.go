@@ -94,20 +94,24 @@ func (v *values) time(attribute string) time.Time {
 	return parse(v, attribute, func(text string) (time.Time, error) { return ber.ParseGeneralizedTime([]byte(text)) })
 }
 
-// unread says if the server keeps back an attribute that may show an entry to be a leaver's. OpenLDAP leaves such a one
-// out in silence, and shows the difference only when it is asked to compare it. That takes a request, so it is done for a sample.
+// unread says if the server keeps back an attribute that may show an entry to be a leaver's. OpenLDAP and 389 leave such a one
+// out in silence, and show the difference only when it is asked to compare it. That takes a request, so it is done for a sample.
 func unread(conn *ldap.Conn, e *ldap.Entry, sampled bool) error {
 	v := values{entry: e}
 	if v.lacks("accountExpires") {
 		return errors.New("accountExpires cannot be read, so whoever has expired stays; add it to the global catalog's attributes, or read a domain on port 636")
 	}
-	if openLDAP := v.text("entryUUID") != "" && v.text("nsUniqueId") == ""; !openLDAP || !sampled {
+	if !sampled || v.text("objectGUID") != "" && v.text("entryUUID") == "" {
 		return nil
 	}
 	const someTime = "20000101000000Z"
-	for _, probe := range [][2]string{{"pwdAccountLockedTime", someTime}, {"pwdEndTime", someTime}, {"shadowExpire", "1"}} {
+	probes := [][2]string{{"nsAccountLock", "TRUE"}}
+	if openLDAP := v.text("entryUUID") != "" && v.text("nsUniqueId") == ""; openLDAP {
+		probes = append(probes, [][2]string{{"pwdAccountLockedTime", someTime}, {"pwdEndTime", someTime}, {"shadowExpire", "1"}}...)
+	}
+	for _, probe := range probes {
 		if _, err := conn.Compare(e.DN, probe[0], probe[1]); ldap.IsErrorWithCode(err, ldap.LDAPResultInsufficientAccessRights) {
-			return fmt.Errorf("%s cannot be read, so whoever it shuts out stays; let --bind read that", probe[0])
+			return fmt.Errorf("%s cannot be read, so whoever it shuts out stays; let --bind read and compare that", probe[0])
 		}
 	}
 	return nil

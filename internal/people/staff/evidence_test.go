@@ -2,6 +2,7 @@ package staff
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -151,6 +152,34 @@ func TestAnOldExportWithANewDateIsRefused(t *testing.T) {
 	w.run(w.file("owner,account id\nzoe,9\n"))
 	w.want(w.file("owner,account id\nsam,5\nzoe,9\n"))
 	w.wantRefusal(w.file("owner,account id\nzoe,9\n"), "an old copy")
+}
+
+func TestAnOldExportThatNoRunHasSeenRemovesNobodyWhoHasComeSince(t *testing.T) {
+	for name, c := range map[string]struct {
+		// files holds the rows of each run's, beside that of someone who stays.
+		files []string
+		want  Employment
+	}{
+		"from before he came":           {[]string{"", "sam,5,yes", "sam,5,yes|tom,6,yes", ""}, LeftOrBehind},
+		"from before his first day":     {[]string{"", "sam,5,no", "sam,5,yes", "sam,5,no"}, LeftOrBehind},
+		"from before his return":        {[]string{"sam,5,no", "sam,5,yes", "sam,5,no"}, LeftOrBehind},
+		"with a leaver back":            {[]string{"ann,1,yes", "ann,1,yes|sam,5,yes", "sam,5,yes", "ann,1,yes"}, LeftOrBehind},
+		"without an earlier hire too":   {[]string{"", "tom,6,yes", "sam,5,yes|tom,6,yes", ""}, LeftOrBehind},
+		"he leaves after a later hire":  {[]string{"", "sam,5,yes", "sam,5,yes|tom,6,yes", "tom,6,yes"}, Left},
+		"he leaves after someone else":  {[]string{"ann,1,yes", "ann,1,yes|sam,5,yes", "sam,5,yes", ""}, Left},
+		"he leaves beside someone else": {[]string{"ann,1,yes", "ann,1,yes|sam,5,yes", ""}, Left},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "sam")
+			var p Plan
+			for i, rows := range c.files { // no two have the same bytes
+				p = w.run(w.file(fmt.Sprintf("owner,account id,active\n%s\nzoe,9,yes\n", strings.Repeat("\n", i)+strings.ReplaceAll(rows, "|", "\n"))))
+			}
+			if got := slices.Concat(p.Remove, p.Keep); len(got) != 1 || got[0].Employment != c.want {
+				t.Errorf("found %v, want %s", got, c.want)
+			}
+		})
+	}
 }
 
 func TestWithNoMemoryOnlyAPersonRemoves(t *testing.T) {

@@ -18,10 +18,12 @@ type judge struct {
 	file   *Shape
 	server reading
 	mesh   Mesh
+	// listed is the register's newest.
+	listed stamp
 }
 
 func newJudge(r *register, m *Memory, l List, mesh Mesh) judge {
-	return judge{register: r, memory: m, file: l.File, server: r.reading(l), mesh: mesh}
+	return judge{register: r, memory: m, file: l.File, server: r.reading(l), mesh: mesh, listed: r.newest()}
 }
 
 func ids(people []*person) []string { return lists.Map(people, func(p *person) string { return p.ID }) }
@@ -148,7 +150,7 @@ func (j judge) weigh(key wire.Key, c custody, gone []*person) Employment {
 			doubt = LeftOrRenamed
 		case !j.was(j.byID[p.ID]).keeps():
 			doubt = LeftOrComing
-		case j.server.mayLag(p), j.predatesDevice(p, key, c):
+		case j.server.mayLag(p), j.file != nil && j.listed < max(p.started(), p.Back), j.predatesDevice(p, key, c):
 			doubt = LeftOrBehind
 		}
 	}

@@ -1,10 +1,6 @@
 package staff
 
-import (
-	"testing"
-
-	"qmesh/internal/proof/slapd"
-)
+import "testing"
 
 // These are expected to fail: each passes while its bug shows.
 
@@ -17,18 +13,11 @@ func TestKnownIssueANameThatGoesARunBeforeItsNewOneComesIsALeavers(t *testing.T)
 	}
 }
 
-func TestKnownIssueAnOldExportThatNoRunHasSeenIsEvidenceOfLeaving(t *testing.T) {
+func TestKnownIssueAnExportFromBeforeTheFirstRunIsEvidenceOfLeaving(t *testing.T) {
 	const beforeSamCame = "owner,account id\nzoe,9\n"
 	w := newWorld(t, "sam")
 	w.want(w.file("owner,account id\nsam,5\nzoe,9\n"))
 	if p, err := w.plan(w.file(beforeSamCame)); err != nil || len(p.Objections) > 0 || len(p.Remove) != 1 {
 		t.Errorf("the device stays now (%v, %q), so turn this test round and take the issue off the list", err, p.Objections)
-	}
-}
-
-func TestKnownIssueAHiddenNsAccountLockGoesUnnoticed(t *testing.T) {
-	_, s := serve(t, "ldaps", "access to attrs=nsAccountLock by * none\naccess to * by * read", slapd.Person("ann", "nsAccountLock: TRUE"))
-	if l := mustRead(t, s); !l.Accounts[0].Active || l.Unread != nil {
-		t.Errorf("it is noticed now (%v), so turn this test round and take the issue off the list", l.Unread)
 	}
 }

@@ -171,7 +171,8 @@ func TestAServerIsNamedOnlyByAnEncryptedURL(t *testing.T) {
 
 func TestAStateThatCannotBeReadIsNotActive(t *testing.T) {
 	const user = "objectGUID: 1\nuserAccountControl: 512\naccountExpires: 0"
-	for hidden, ldif := range map[string]string{"accountExpires": slapd.Person("ann", user), "pwdAccountLockedTime": slapd.Person("ann"), "description": slapd.Person("ann", user)} {
+	for hidden, ldif := range map[string]string{"accountExpires": slapd.Person("ann", user), "pwdAccountLockedTime": slapd.Person("ann"),
+		"nsAccountLock": slapd.Person("ann", "nsAccountLock: TRUE"), "description": slapd.Person("ann", user)} {
 		t.Run(hidden, func(t *testing.T) {
 			_, s := serve(t, "ldaps", "access to attrs="+hidden+" by * none\naccess to * by * read", ldif)
 			if unread := mustRead(t, s).Unread; strings.Contains(fmt.Sprint(unread), hidden+" cannot be read") != (hidden != "description") || hidden == "description" && unread != nil {

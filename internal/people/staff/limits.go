@@ -82,13 +82,13 @@ func (l *loss) doubt(m Memory, list List, departed []*person) string {
 		return "the file is older than the one before, which was saved at " + was.Saved.Local().Format(time.DateTime)
 	case missing && l.doubtFile(*was, *is) != "":
 		return l.doubtFile(*was, *is)
-	case is.Digest != was.Digest && slices.ContainsFunc(l.going, hasLeft) && slices.Contains(m.Earlier, is.Digest):
+	case is.Digest != was.Digest && slices.ContainsFunc(l.going, seemsGone) && slices.Contains(m.Earlier, is.Digest):
 		return "the file may be an old copy, since it is the same as one from before the last"
 	}
 	return ""
 }
 
-func hasLeft(f Finding) bool { return f.Employment == Left }
+func seemsGone(f Finding) bool { return f.Employment == Left || f.Employment == LeftOrBehind }
 
 // maxEarlier is over a year of daily exports.
 const maxEarlier = 500

@@ -30,7 +30,7 @@ type Memory struct {
 	Devices map[wire.Key]custody `json:"-"`
 	// Noted holds the owners who are not among the staff, and whom a person has checked.
 	Noted []string `json:"checked,omitempty"`
-	// Withdrawn holds the ids of the requests that were taken back and could still be approved, with when each was made.
+	// Withdrawn holds the ids of the requests that were lately taken back, with when.
 	Withdrawn map[string]time.Time `json:"withdrawn,omitempty"`
 	version1
 }
@@ -104,6 +104,9 @@ type person struct {
 	// First is when a list first had the person, and Back when one last had them back among the staff.
 	First stamp `json:"first,omitempty"`
 	Back  stamp `json:"back,omitempty"`
+	// Began is when an account that was made ahead of a first day was enabled, and Went when a list last took the person from the staff.
+	Began stamp `json:"began,omitempty"`
+	Went  stamp `json:"went,omitempty"`
 	// Seen is zero for someone whom only files have had.
 	Seen sighting `json:"seen,omitzero"`
 
@@ -113,6 +116,9 @@ type person struct {
 }
 
 func (p *person) identified() bool { return !strings.HasPrefix(p.ID, byName) }
+
+// started is when a list first had the person at work, or else at all.
+func (p *person) started() stamp { return max(p.First, p.Began) }
 
 func (p *person) came() stamp { return max(p.First, p.Back) }
 

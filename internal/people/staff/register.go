@@ -36,6 +36,9 @@ func newRegister(m Memory, l List, now stamp, owns func(name string) bool) *regi
 		if len(m.People) == 0 && p.State == unstarted && slices.ContainsFunc(p.Names, owns) {
 			p.State, p.New = shut, false
 		}
+		if r.was(i).keeps() && !p.State.keeps() {
+			p.Went = now
+		}
 		for _, name := range slices.Concat(p.Names, p.Former) {
 			r.holders[name] = append(r.holders[name], i)
 		}
@@ -66,6 +69,9 @@ func (r *register) enter(a Account) {
 			p.Names, p.Former = append(p.Names, name), slices.DeleteFunc(p.Former, func(former string) bool { return former == name })
 		}
 	}
+	if p.New && a.Active && i < len(r.before) {
+		p.Began = r.now
+	}
 	switch p.New = p.New && !a.Active && !a.Unclear; {
 	case a.Active:
 		p.State = active
@@ -79,6 +85,25 @@ func (r *register) enter(a Account) {
 		p.Back = r.now
 	}
 	p.Seen.note(a.Entry, i < len(r.before) && r.before[i] != p.State, r.now)
+}
+
+// newest returns when the sync learnt the latest thing that the list bears out. A file's own date proves nothing, since a copy renews it.
+// That someone has gone counts only if the list is late enough to have had them.
+func (r *register) newest() stamp {
+	var arrival, departure stamp
+	for i := range r.people {
+		if p := &r.people[i]; p.State == active {
+			arrival = max(arrival, p.started())
+		} else if p.State != absent {
+			arrival = max(arrival, p.First)
+		}
+	}
+	for i := range r.people {
+		if p := &r.people[i]; !p.State.keeps() && max(p.started(), p.Back) <= arrival {
+			departure = max(departure, p.Went)
+		}
+	}
+	return max(arrival, departure)
 }
 
 // was returns a person's state at the last run.
