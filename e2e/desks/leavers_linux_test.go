@@ -29,6 +29,7 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	netnstest.Need(t, "ntfy", "setpriv", "curl", "systemd-creds", "systemd-analyze")
 	t.Parallel()
 	people := slapd.Person("ann") + slapd.Person("bea", "nsAccountLock: true") + slapd.Person("cat") + slapd.Person("dan", "mail: dan@example.org") + slapd.Person("eve")
+	people += slapd.Person("staff-0412")
 	for i := range 600 {
 		people += slapd.Person(fmt.Sprint("staff-", i))
 	}
@@ -116,6 +117,19 @@ func TestTheGuideToLeaversFromStartToFinish(t *testing.T) {
 	if out, err := try(reaches); err == nil {
 		t.Errorf("the leaver's laptop still reaches the server: %s", out)
 	}
+
+	// One person has a PC from a roll-out and a phone from the helpdesk, each enrolled as its own guide says.
+	rollOut := rig.ManualBlocks(t, "docs/guides/enrolment.md", "A roll-out with codes")
+	run(rollOut[0] + `qmesh --state pc join invitation.txt --code "$(grep ^clinic-a-pc-1, rollout.csv | cut -d, -f5)"`)
+	run(rollOut[3])
+	await("qmesh devices", "clinic-a-pc-1", true)
+	run(rig.ManualBlocks(t, "docs/guides/delegation.md", "Setting it up")[0])
+	await("qmesh delegate list", "helpdesk", true)
+	addPhone := rig.Shell(t, "../..", `grep -o 'qmesh phone add NAME[^`+"`"+`]*' docs/guides/for-helpdesk.md | head -1`)
+	run(strings.NewReplacer("NAME", "mobile", "clinic-a-gateway", "gateway", "\n", "").Replace(addPhone) + " --key helpdesk.key --wait 2m")
+	run(tick)
+	directory.Delete("staff-0412")
+	rig.WantText(t, run(tick), "remove  clinic-a-pc-1", "remove  mobile", "Cut off 2 devices")
 
 	directory.Delete("ann")
 	directory.Delete("cat")

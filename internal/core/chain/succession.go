@@ -3,6 +3,9 @@ package chain
 import (
 	"iter"
 	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
 )
 
 // A Succession yields each earlier set of admins, newest first, with the position at which its time ended.
@@ -14,6 +17,26 @@ func (l *Ledger) Predecessors() Succession {
 		return succession(Ref{}, l.step)
 	}
 	return succession(l.head.admins, l.step)
+}
+
+// RetiredAt returns when the other admins voted a key out, by the latest of their clocks. It is zero for an admin, or if no vote says.
+func (l *Ledger) RetiredAt(admin wire.Key) (at time.Time) {
+	if l.Empty() || l.Roster().Authority().IsAdmin(admin) {
+		return at
+	}
+	for ended, then := range l.Predecessors() {
+		if !then.Authority.IsAdmin(admin) {
+			continue
+		}
+		step, _ := l.step(ended)
+		for _, v := range step.Votes {
+			if v.Admin != admin && v.Time().After(at) {
+				at = v.Time()
+			}
+		}
+		break
+	}
+	return at
 }
 
 // Predecessors is the ledger's.

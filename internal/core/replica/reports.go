@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -113,7 +114,7 @@ func (v *vouching) stepReports(now clock.Time) time.Duration {
 		v.book.Update(v.reportFacts())
 	}
 	wake, err := v.book.ReportOutdated(now, v.r.cfg.Self)
-	if err != nil {
+	if err = cmp.Or(err, v.book.FileAgain(now.Wall, v.r.cfg.Self, v.r.ledger.RetiredAt)); err != nil {
 		v.r.problem(err)
 	}
 	if len(v.r.unproven) > 0 && now.Boot < v.r.provenBy {

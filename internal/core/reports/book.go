@@ -135,6 +135,8 @@ type Book struct {
 	repeats      map[wire.Key]repeat
 	// reportAt is when ReportOutdated files what it has found.
 	reportAt time.Duration
+	// reviewed means that FileAgain has seen the closed reports and the facts as they are.
+	reviewed bool
 }
 
 // Open resumes from the stored entries.
@@ -158,7 +160,7 @@ func (b *Book) Update(facts Facts) {
 		lists.Sort(b.open, byArrival)
 		b.repeats = nil // every link is sent them
 	}
-	b.facts = facts
+	b.facts, b.reviewed = facts, false
 	b.open = slices.DeleteFunc(b.open, func(e *Entry) bool {
 		if facts.keepsOpen(e) {
 			return false
