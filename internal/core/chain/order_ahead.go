@@ -24,6 +24,16 @@ func (l *Ledger) judgesFor(c RemovalCertificate) *removal.Judges {
 	return &removal.Judges{Open: open, Unnamed: l.judges.Unnamed}
 }
 
+// isAhead reports whether a certificate that the ledger obeys is valid only by staged steps.
+func (l *Ledger) isAhead(c RemovalCertificate) bool { return !c.ValidUnder(l.judges) }
+
+// pendingAtHead is Pending for a reader that will have only this ledger's head, and so could not verify such a certificate.
+func (l *Ledger) pendingAtHead() Bundle {
+	b := l.Pending()
+	b.Removals = slices.DeleteFunc(b.Removals, l.isAhead)
+	return b
+}
+
 // StepsToAdmins returns the piece of a checkpoint that shows a log of some length who the admins are now. It is nil if that knows.
 func (l *Ledger) StepsToAdmins(length uint64) *Checkpoint {
 	c, installed := new(Checkpoint), l.head.admins.Position

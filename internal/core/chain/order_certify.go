@@ -208,7 +208,9 @@ func (l *Ledger) addRemoval(c RemovalCertificate) error {
 	if err := c.Verify(l.scope, l.judgesFor(c)); err != nil {
 		return err
 	}
-	l.uphold(c)
+	if l.uphold(c); l.isAhead(c) { // the few of its signers that the head knows would look like an order that waits
+		return nil
+	}
 	// Its approvals count by themselves too: against the other keys on their lists, or if its authority is closed before it is logged.
 	var named []wire.Key
 	for _, o := range c {

@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
@@ -152,9 +153,18 @@ func TestRemovalsByUnheardOfAdminsDoNotWaitForTheCheckpoint(t *testing.T) {
 		m.link(d, hubs[i])
 	}
 	m.await("the site bars every key", 10*time.Second, every(func(d *device) bool { return lists.Every(keys, d.view.IsBarred) }, site...))
+	wantNothingWaits := func(when string) {
+		for _, b := range []chain.Bundle{site[1].Ledger().Snapshot(), site[1].Ledger().Salvage(), site[1].Ledger().Export(false)} {
+			if tool, err := chain.Load(b, m.org.Scope.Scheme); err != nil || tool.Undecided() {
+				t.Errorf("%s, a tool cannot read the log, or sees an incomplete order: %v", when, err)
+			}
+		}
+	}
+	wantNothingWaits("before a restart")
 	site[1].sync()
 	site[1].crash()
 	site[1].boot()
+	wantNothingWaits("after one")
 	if !lists.Every(keys, site[1].view.IsBarred) || len(site[1].Outdated()) > 0 {
 		t.Error("a restart has lost the bars, or taken them for outdated")
 	}
@@ -225,4 +235,24 @@ func TestRemovalsDoNotWaitBehindALargeEnrolment(t *testing.T) {
 			m.await("the site catches up", time.Minute, every((*device).atHead, site...))
 		})
 	}
+}
+
+// The gateway has the new admins from a piece that barred nobody. Then a theft is signed, and the uplink fails again.
+func TestAGatewayPassesOnTheStepsThatAnOrderNeeds(t *testing.T) {
+	m := newMesh(t, 4, 601)
+	site, hubs := m.darkSite()
+	m.replaceAdmins(hubs[0])
+	for i := range 40 {
+		hubs[0].take(records(m.org.Append(m.org.Add(newcomer(fmt.Sprint("later-", i))))))
+	}
+	m.run(time.Minute, nil)
+	piece := hubs[0].Ledger().Answer(site[0].Ledger().Want(), 1<<20)
+	piece.Checkpoint.Parts = piece.Checkpoint.Parts[:1]
+	site[0].take(piece)
+	stolen := []wire.Key{m.org.Key(laptop(2, 1))}
+	m.decide(hubs[0], stolen)
+	if err := site[0].hear(hubs[0].key, hubs[0].urgent[len(hubs[0].urgent)-1].Body); err != nil || site[0].atHead() {
+		t.Fatalf("it refuses the order, or has caught up: %v", err)
+	}
+	m.await("the site bars the key", time.Second, every(func(d *device) bool { return d.view.IsBarred(stolen[0]) }, site...))
 }

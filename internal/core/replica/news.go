@@ -30,6 +30,9 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	}
 	r.reportProgress()
 	r.noteCheckpointBars(news)
+	if len(news.Urgent.Removals) > 0 && r.progress.target > 0 && r.pieces.haveSteps() { // before the orders, which may be by admins that only those name
+		r.passPiecesOn(from)
+	}
 	r.follow(from, news, length, frozen)
 	r.keepPiece(from, b.Checkpoint, wanted != nil && !slices.Equal(wanted, wire.Encode(r.ledger.Want())), news)
 	return news, err

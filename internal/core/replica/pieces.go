@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
@@ -35,7 +37,16 @@ func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, n
 	if onlySteps := c.Head == nil; len(news.Barred) == 0 && !barredBeforeRestart && !onlySteps {
 		return
 	}
-	p.proving = len(p.taken)
+	r.passPiecesOn(from)
+}
+
+// haveSteps reports whether a piece that has not been passed on holds any.
+func (p *pieces) haveSteps() bool {
+	return slices.ContainsFunc(p.taken[p.proving:], func(c *chain.Checkpoint) bool { return len(c.Steps) > 0 })
+}
+
+func (r *Replica) passPiecesOn(from wire.Key) {
+	r.pieces.proving = len(r.pieces.taken)
 	for _, l := range r.links {
 		if l.peer != from && l.length <= r.length() { // a follower does not report each entry that it is pushed
 			r.proveBars(l)
