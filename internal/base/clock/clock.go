@@ -32,6 +32,8 @@ type Machine struct {
 	Battery bool
 	// Unset is true if neither a hardware clock nor a time server stands behind Wall, which may then have resumed where it stopped.
 	Unset bool
+	// Synchronised is true if a time server is known to stand behind Wall.
+	Synchronised bool
 	// Lag is the most by which the hardware clock may be behind Wall just now, as after `date -s`.
 	// The next boot takes its time from that clock.
 	Lag time.Duration

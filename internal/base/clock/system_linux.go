@@ -25,7 +25,8 @@ const hardwareSlack = 5 * time.Second
 // Machine implements Clock.
 func (System) Machine() Machine {
 	m := machine(os.DirFS("/"), time.Now())
-	m.Unset = !m.Battery && !synchronised()
+	m.Synchronised = synchronised()
+	m.Unset = !m.Battery && !m.Synchronised
 	return m
 }
 

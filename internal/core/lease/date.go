@@ -72,6 +72,7 @@ type calendar struct {
 	// dispute is nil unless the grants disagree, and are too few to outvote liars.
 	dispute *dispute
 	past
+	own ownDate
 	// unsaved is true if an expiry has ended since the last save.
 	unsaved bool
 	// undated counts the renewals that brought no date.
@@ -197,7 +198,7 @@ func (c *calendar) inForce() origin {
 	if c.agreed == 0 {
 		return 0
 	}
-	return max(c.agreed, c.logged)
+	return max(c.agreed, c.logged, c.own.ahead)
 }
 
 // logAhead returns by how much the log's date is ahead of the vouchers', in whole minutes.

@@ -51,14 +51,19 @@ type Config struct {
 	// Arrived is when the disk was restored or may have moved, if that was since the machine booted. It may have come from
 	// another machine, whose readings are later than this one's boot, so its run counts from then.
 	Arrived time.Duration
-	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
-	Lag func() time.Duration
-	// Unset reads clock.Machine.Unset afresh. If it is nil, that never changes.
-	Unset func() bool
+	// Reread reads Machine afresh. If it is nil, that never changes.
+	Reread func() clock.Machine
 	// Unlogged returns the keys that the current Facts' Frontier names.
 	Unlogged func() []wire.Key
 	// Stored is the last that was saved, if any.
 	Stored Stored
+}
+
+func (c *Config) machineNow() clock.Machine {
+	if c.Reread == nil {
+		return c.Machine
+	}
+	return c.Reread()
 }
 
 // Stored is what a Keeper has on disk. Any part may be missing.
@@ -312,6 +317,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.finishRenewal()
 	k.stepRenewal()
 	k.stepDispute()
+	k.heedOwnClock()
 	k.stepErrand()
 	k.stepRelay()
 	wake := pace.Never

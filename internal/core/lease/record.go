@@ -130,9 +130,7 @@ func (k *Keeper) stepRecord() time.Duration {
 			was.First = k.calendar.first
 		}
 		stored := *was
-		if k.cfg.Lag != nil { // the next boot counts the time off by the hardware clock
-			stored.Wall = now.Wall.Add(-k.cfg.Lag()).UnixMilli()
-		}
+		stored.Wall = now.Wall.Add(-k.cfg.machineNow().Lag).UnixMilli() // the next boot counts the time off by the hardware clock
 		shorter := k.storedEnd.After(time.UnixMilli(stored.Wall).Add(left + clockDrift))
 		k.storedEnd = stored.end()
 		k.cfg.Host.Save(Stored{

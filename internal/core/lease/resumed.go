@@ -60,8 +60,7 @@ func (k *Keeper) vouchedClock() origin {
 		return own
 	}
 	set, agrees := own-c.resumed > leastStep, c.agreed != 0 && own >= c.agreed-leastStep
-	synchronised := k.cfg.Unset != nil && !k.cfg.Unset()
-	if !set && !agrees && !synchronised {
+	if !set && !agrees && k.cfg.machineNow().Unset {
 		return 0
 	}
 	c.resumed, c.unsaved = 0, true

@@ -65,6 +65,8 @@ type Status struct {
 	Unproven bool `json:"-"`
 	// LogAhead is by how much the newest entry is dated ahead of the vouchers' clocks.
 	LogAhead time.Duration `json:"-"`
+	// OwnAhead is by how much this device's own clock is ahead of the vouchers', if it ends access by that.
+	OwnAhead time.Duration `json:"-"`
 	// Unset is true if this voucher has no date, and its own clock may have resumed where it stopped.
 	Unset bool `json:"-"`
 	// Need is M.
@@ -89,6 +91,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now), Restored: k.cfg.Restored && k.holder.lapsed(),
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
+	s.OwnAhead = k.calendar.ownAhead()
 	s.Unproven = k.forgetful()
 	s.Unset = s.Voucher && k.lacksDate() && k.calendar.resumed != 0 && len(k.calendar.coming) > 0
 	if v.Leased(now) {
@@ -128,6 +131,9 @@ func (s Status) Warnings() (warnings []string) {
 	if s.LogAhead >= 10*time.Minute {
 		warnings = append(warnings, fmt.Sprintf("the log's newest entry is dated %s ahead of the vouchers' clocks, so members that have an expiry may be refused: "+
 			"set the vouchers' clocks, or if those are right, set the admins' clocks and sign another change", s.LogAhead))
+	}
+	if s.OwnAhead > 0 {
+		warnings = append(warnings, fmt.Sprintf("this device's clock is %s ahead of the vouchers', and timed access ends here by the later one: set the clock that is wrong", s.OwnAhead))
 	}
 	if s.Unset {
 		warnings = append(warnings, "this voucher's clock has no battery and has not been set since the boot, so members that have an expiry are refused "+

@@ -248,8 +248,7 @@ func (d *device) boot() {
 
 func (d *device) restart() {
 	cfg := Config{Scope: d.w.org.Scope, Self: d.w.org.Signer(d.name), Machine: d.machine, Rand: d.w.source, Host: d, Stored: d.stored, Arrived: d.arrived}
-	cfg.Lag = func() time.Duration { return d.machine.Lag }
-	cfg.Unset = func() bool { return d.machine.Unset }
+	cfg.Reread = func() clock.Machine { return d.machine }
 	cfg.Unlogged = func() []wire.Key { return slices.Collect(maps.Keys(d.orders)) }
 	var err error
 	if d.keeper, err = Open(cfg, d.facts(), d.now()); err != nil {

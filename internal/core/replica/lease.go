@@ -100,7 +100,7 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	}
 	stored := lease.Stored{Record: record, Marks: marks, Past: past, Resumed: resumed, Errands: errands}
 	cfg := lease.Config{
-		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Unset: r.cfg.Unset, Unlogged: func() []wire.Key { return r.ledger.Unlogged() },
+		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Reread: r.cfg.Reread, Unlogged: func() []wire.Key { return r.ledger.Unlogged() },
 		Restored: r.restoration.began, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
 	}
 	keeper, err := lease.Open(cfg, facts, r.now)

@@ -34,10 +34,8 @@ type Config struct {
 	Disk    store.Reader
 	Rand    io.Reader
 	Machine clock.Machine
-	// Lag is lease.Config.Lag.
-	Lag func() time.Duration
-	// Unset is lease.Config.Unset.
-	Unset func() bool
+	// Reread is lease.Config.Reread.
+	Reread func() clock.Machine
 	// Pin is the invitation's. A device with no log takes only one that passes through it.
 	Pin chain.Pin
 	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.

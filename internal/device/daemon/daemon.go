@@ -228,8 +228,7 @@ func (d *Daemon) openReplica() (err error) {
 		Arriving: d.arriving,
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
-		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
-		Unset:    func() bool { return d.cfg.Clock.Machine().Unset },
+		Reread:   d.cfg.Clock.Machine,
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
 	}
 	d.replica, err = replica.Open(d.replicaConfig, now)

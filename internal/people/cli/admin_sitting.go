@@ -159,7 +159,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if err != nil && proposes && !s.asked {
 			s.tellUndelivered()
 		}
-		return follow.conclude(ctx, s, s.stillAMember(cmp.Or(err, s.undone)))
+		return follow.conclude(ctx, s, s.stillAMember(err))
 	}))
 	return cmd
 }

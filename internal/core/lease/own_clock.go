@@ -1,0 +1,48 @@
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+// The vouchers' clocks can all be slow and yet pass for set. So a device also ends access by its own clock, while
+// something speaks for that clock. It stores no such ending, and starts no access by it.
+
+type ownDate struct {
+	// ahead is this device's clock while that is trusted and later than the vouchers', and otherwise 0.
+	ahead origin
+	// next is the earliest time at which the machine is asked about its clock again.
+	next time.Duration
+}
+
+func (k *Keeper) heedOwnClock() {
+	c, wall := &k.calendar, k.wallClock()
+	switch {
+	case c.agreed == 0 || wall-c.agreed <= setSlack:
+		c.own.ahead = 0
+	case near(wall, c.own.ahead, leastStep):
+	case k.outlastedVouchers(wall):
+		c.own.ahead = wall
+	case k.now.Boot >= c.own.next:
+		if c.own = (ownDate{next: k.now.Boot + time.Second}); k.cfg.machineNow().Synchronised {
+			c.own.ahead = wall
+		}
+	}
+}
+
+// outlastedVouchers reports whether a battery has carried this clock on from an agreed date, and none keeps the vouchers'.
+func (k *Keeper) outlastedVouchers(wall origin) bool {
+	heard := k.timekeeper.sightings
+	kept := slices.ContainsFunc(heard, func(s sighting) bool { return s.clock.Wall != 0 })
+	return k.cfg.Machine.Battery && near(wall, k.calendar.expected, setSlack) && len(heard) > 0 && !kept
+}
+
+func near(a, b, slack origin) bool { return max(a-b, b-a) <= slack }
+
+// ownAhead returns by how much the clock that this device heeds is ahead of the vouchers', in whole minutes.
+func (c *calendar) ownAhead() time.Duration {
+	if c.own.ahead == 0 {
+		return 0
+	}
+	return time.UnixMilli(int64(c.own.ahead)).Sub(time.UnixMilli(int64(c.agreed))).Round(time.Minute)
+}
