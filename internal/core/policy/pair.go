@@ -236,11 +236,14 @@ func (p *Pass) standsAside() bool {
 func (l *Layout) Witnesses() iter.Seq2[Claim, *roster.Member] {
 	return func(yield func(Claim, *roster.Member) bool) {
 		for _, c := range l.Claims {
-			standby, paired := l.Roster.Standby(c.Member.Key)
 			gateway, member := l.Roster.Member(c.Member.Key) // a closed subnet's claim has only a stand-in
 			if !member {
+				gateway, member = l.Roster.Member(l.Roster.Carrier(c.Member.Key))
+			}
+			if !member || !c.Vacant && gateway.Key != c.Member.Key {
 				gateway = c.Member
 			}
+			standby, paired := l.Roster.Standby(gateway.Key)
 			if !yield(c, gateway) || paired && !yield(c, standby) {
 				return
 			}

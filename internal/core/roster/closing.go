@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -38,12 +39,26 @@ func withoutClosings(problems []error, changes []Change) []error {
 	})
 }
 
-// Hosted returns the subnets whose LANs a gateway or its standby can prove: its routes, and those that it has closed at its clinic.
+// ReleasesForAPredecessor reports whether a change only releases subnets that a gateway had closed before it got an heir.
+// It must have no revision, with which the log would pass it on to that heir.
+func (r *Roster) ReleasesForAPredecessor(c *Change) bool {
+	if len(c.Edit) != 1 || r.Carrier(c.Edit[0].Key) == c.Edit[0].Key {
+		return false
+	}
+	e := c.Edit[0]
+	closed := func(hosts netip.Prefix) bool {
+		return slices.ContainsFunc(r.Closed(), Vacancy{Subnet: hosts, Gateway: e.Key}.Same)
+	}
+	return len(e.AddRoutes) == 0 && len(e.DropRoutes) > 0 && lists.Every(e.DropRoutes, closed)
+}
+
+// Hosted returns the subnets whose LANs a gateway or its standby can prove: its routes, and those that it or a predecessor has left closed at its clinic.
 func (r *Roster) Hosted(m *Member) []netip.Prefix {
 	m = r.Principal(m)
 	hosted := slices.Clip(m.Routes)
 	for _, v := range r.Vacancies() {
-		if v.Gateway == m.Key && !v.Released && len(v.Networks) > 0 && m.In(v.Networks[0]) {
+		here := !v.Released && len(v.Networks) > 0 && m.In(v.Networks[0])
+		if here && r.Carrier(v.Gateway) == m.Key {
 			hosted = append(hosted, v.Subnet)
 		}
 	}

@@ -22,8 +22,8 @@ func (r *Roster) dialsRemoved(phone *Member) bool {
 func (r *Roster) PhonesTrusting(device wire.Key) []*Member {
 	place, _ := r.Place(device)
 	holder, _ := r.Place(r.Holder(device))
-	if place.Promoted == (wire.Key{}) && r.Has(holder.StandsBy) { // a standby has its gateway's key
-		return r.Phones(holder.StandsBy)
+	if place.Promoted == (wire.Key{}) && holder.StandsBy != (wire.Key{}) { // a standby has its gateway's key
+		device = holder.StandsBy
 	}
 	carrier := r.Carrier(device)
 	return lists.Filter(r.Phones(carrier), func(phone *Member) bool { return carrier == device || len(phone.Dials) == 0 || r.dialsRemoved(phone) })

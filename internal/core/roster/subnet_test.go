@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
 
@@ -70,6 +71,22 @@ func TestAClosingWithdrawsARouteAndReleasesNothingWhateverItRacesWith(t *testing
 	moved := apply(t, closed, editing(closed, "first", roster.MemberEdit{Leave: []string{"d"}, Join: []string{"e"}}))
 	if first, _ := moved.Member(key("first")); len(moved.Hosted(first)) > 0 {
 		t.Error("its gateway would prove another clinic's LAN")
+	}
+	again := roster.MemberEdit{AddRoutes: pairSubnet}
+	if moved.CheckReopening(editing(moved, "first", again)) == nil || closed.CheckReopening(editing(closed, "first", again)) != nil {
+		t.Error("its gateway may route those numbers at another clinic, or may not at its own")
+	}
+}
+
+func TestAStolenStandbysPhonesAreListedUntilTheyHaveNewSettings(t *testing.T) {
+	phone := roster.Member{Key: roster.PhoneKey(wire.TunnelKey{7}), Tunnel: wire.TunnelKey{7}, Name: "nurse", Networks: []string{"d"}, Via: key("first")}
+	r := apply(t, pairedCoop(t, roster.PhoneFormat), roster.Change{Add: []roster.Member{phone}})
+	moved := roster.Change{Edit: []roster.MemberEdit{{Key: phone.Key, Via: key("heir")}}}
+	for i, c := range []roster.Change{removing("spare"), swapping("first", "heir"), moved} {
+		r = inTurn(r, c)
+		if listed := len(r.PhonesTrusting(key("spare"))) == 1; listed != (i < 2) {
+			t.Errorf("after change %d it is listed: %t", i+1, listed)
+		}
 	}
 }
 

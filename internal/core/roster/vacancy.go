@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -176,6 +177,10 @@ func (r *Roster) CheckReopening(c Change) error {
 		old := &Member{Routes: place.Routes, Networks: place.Networks}
 		moved := Member{Routes: old.Routes, Networks: m.Networks}
 		for _, v := range closed {
+			if v.Gateway == m.Key && !v.FilledBy(m) && slices.Contains(lists.Without(m.Routes, old.Routes), v.Subnet) { // the log would take the two for one
+				return fmt.Errorf("%w: %s has left %s closed at another clinic: first give that to a gateway there, or release it with 'qmesh route remove %[2]s %[3]s --release'",
+					ErrInvalid, m.Name, v.Subnet)
+			}
 			if v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {
 				return fmt.Errorf("%w: %s is closed since %s stopped routing it, and this would lead it to the machines behind %s: "+
 					"if that is meant, first release it with 'qmesh route remove %[3]s %[2]s --release'", ErrInvalid, v.Subnet, r.Label(v.Gateway), m.Name)

@@ -65,7 +65,8 @@ func (p *previewer) releases() {
 	}
 	for _, v := range p.after.Closed() {
 		if p.after.Has(v.Gateway) && !slices.ContainsFunc(p.before.Closed(), v.Same) {
-			p.say("away from its own LAN, devices refuse to send to %s, until 'qmesh route add' reassigns it or 'qmesh route remove --release' frees its numbers", p.behind(v.Route()))
+			p.say("away from its own LAN, devices refuse to send to %s, until 'qmesh route add' reassigns it or 'qmesh route remove --release' frees its numbers. "+
+				"Members on that LAN lose it too if they or the gateway run an earlier release", p.behind(v.Route()))
 		}
 	}
 	if untraced != nil {

@@ -33,6 +33,11 @@ func (b *board) endsAPairTooSoon(item Item, q *queue) error {
 	return nil
 }
 
+// releasesForAPredecessor counts a replacement that only waits. It spares other changes the work of applying what does.
+func (s *Session) releasesForAPredecessor(c *roster.Change) bool {
+	return len(c.Edit) == 1 && len(c.Edit[0].DropRoutes) > 0 && s.Roster().ReleasesForAPredecessor(c)
+}
+
 func hasStandby(r *roster.Roster, e roster.MemberEdit) bool {
 	_, paired := r.Standby(e.Key)
 	return paired

@@ -185,6 +185,12 @@ func (s *sitting) withdrawal(r *roster.Roster, m *roster.Member, edit roster.Mem
 	return roster.Closing(m.Key, edit.DropRoutes), nil
 }
 
+// stillRouted reports whether a gateway or its heir has a route that an edit takes away, so that this is no second step.
+func stillRouted(accepted *roster.Roster, edit roster.MemberEdit) bool {
+	carrier, ok := accepted.Member(accepted.Carrier(edit.Key))
+	return ok && len(lists.Among(edit.DropRoutes, carrier.Routes)) > 0
+}
+
 // endsAPairForGood reports whether an edit takes a pair's last saved route, in a log in which no concurrent route resumes a pair.
 func endsAPairForGood(saved *roster.Roster, edit roster.MemberEdit) bool {
 	gateway, _ := saved.Place(edit.Key)
@@ -231,10 +237,8 @@ func (a *app) routeCommand() *cobra.Command {
 			case member && edit.DropRoutes != nil:
 				edit, err = s.withdrawal(r, m, edit, release)
 				return roster.Change{Edit: []roster.MemberEdit{edit}}, err
-			case edit.DropRoutes != nil && !release && s.ledger.Roster().Has(edit.Key): // its removal only waits, so this is no second step
-				if r.Format() >= roster.SubnetFormat {
-					edit = roster.Closing(edit.Key, edit.DropRoutes)
-				}
+			case !release && r.Format() >= roster.SubnetFormat && stillRouted(s.ledger.Roster(), edit):
+				edit = roster.Closing(edit.Key, edit.DropRoutes)
 			}
 			return roster.Change{Edit: append(handOver(r, edit), edit)}, err
 		})

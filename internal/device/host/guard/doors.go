@@ -14,7 +14,7 @@ import (
 )
 
 // findDoors returns where hubs and vouchers listen in this gateway's subnets, since no rule can name their callers.
-// Clinics share numbers, so one counts only if it has answered there. One that is silent keeps its last doors.
+// Clinics share numbers, so one counts only if it has answered at one of its addresses there. One that is silent keeps its last doors.
 func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate func(wire.Key) Whereabouts, seek func(wire.Key)) (doors []netplan.Door) {
 	self, member := v.Member(v.Self)
 	if !member {
@@ -32,7 +32,9 @@ func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate
 		}
 		w := locate(key)
 		if behind(w.Reached) {
-			doors = append(doors, netplan.Door{Hub: key, Host: w.Reached, Ports: w.ports()})
+			for _, host := range append(lists.Without(lists.Filter(w.Recorded, behind), []netip.Addr{w.Reached}), w.Reached) {
+				doors = append(doors, netplan.Door{Hub: key, Host: host, Ports: w.ports()})
+			}
 			continue
 		}
 		likely := hub.Shares(self) || len(w.Endpoints) > 0 // every clinic's gateway may have such numbers

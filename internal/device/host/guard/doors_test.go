@@ -32,6 +32,12 @@ func TestOnlyAHubInTheGatewaysOwnSubnetHasADoor(t *testing.T) {
 	if want := []netplan.Door{{Hub: org.Key("hub"), Host: host, Ports: []uint16{5000, 443}}}; !reflect.DeepEqual(doors, want) {
 		t.Errorf("got %v, want %v", doors, want)
 	}
+	second := func(key wire.Key) Whereabouts {
+		return Whereabouts{Reached: reached[key], Recorded: []netip.Addr{host, host.Next()}}
+	}
+	if both := findDoors(nil, served, v, second, seek); len(both) != 2 {
+		t.Errorf("a hub with two addresses has %v", both)
+	}
 	silent := func(wire.Key) Whereabouts { return Whereabouts{} }
 	if kept := findDoors(doors, served, v, silent, seek); !reflect.DeepEqual(kept, doors) {
 		t.Errorf("a silent hub is left with %v", kept)

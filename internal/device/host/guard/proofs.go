@@ -130,7 +130,7 @@ func prove(asker *onlink.Asker, known netplan.Learned, l *policy.Layout, v *view
 		}
 		rivals := netplan.Neighbourhood{Networks: attached}.Rivals(c.Hosts)
 		wanted := slices.ContainsFunc(proofs, backs) || len(rivals) > 0 && len(guesses) < maxGuesses
-		served := l.Holds(c.End) && (!known.Astray || witness.Key == l.Self)
+		served := witness.Key == l.Self || l.Holds(c.End) && !known.Astray
 		if !wanted || served || !vouches(c, witness.Key, l, v) {
 			continue
 		}

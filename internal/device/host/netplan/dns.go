@@ -57,13 +57,19 @@ func (p *Plan) withhold(server netip.Addr, s Situation) {
 
 // search adds the names that a mesh name becomes when its look-up fails.
 func (p *Plan) search(domains []string) {
-	const longestName = 253
-	for _, domain := range domains {
-		if name := p.Suffix + "." + domain; p.Suffix != "" && !policy.Within(domain, p.Suffix) && len(name) <= longestName {
-			p.Searched = append(p.Searched, name)
+	const longestName, most = 253, 24 // which leaves room for maxReverse
+	if p.Suffix == "" {
+		return
+	}
+	for _, suffix := range append([]string{p.Suffix}, p.FormerSuffixes()...) {
+		for _, domain := range domains {
+			name := suffix + "." + domain
+			if !policy.Within(domain, suffix) && len(name) <= longestName && len(p.Searched) < most {
+				p.Searched = append(p.Searched, name)
+			}
 		}
 	}
-	if len(p.Searched) > 0 && !strings.Contains(p.Suffix, ".") {
+	if len(p.searchedAfter(p.Suffix)) > 0 {
 		p.warn("public names that end in %s may not resolve, since mesh names look the same with a search domain after them. "+
 			"To end that, give the mesh a suffix of two labels with 'qmesh set suffix'", p.Searched[0])
 	}
@@ -100,17 +106,20 @@ func (p Plan) MeshNames() []string {
 	if p.Suffix == "" {
 		return nil
 	}
-	marks := func(suffix string) string {
+	var names []string
+	for _, suffix := range append([]string{p.Suffix}, p.FormerSuffixes()...) {
 		if strings.Contains(suffix, ".") {
-			return suffix
+			names = append(names, suffix)
+		} else {
+			names = slices.Concat(names, []string{suffix + "."}, p.searchedAfter(suffix))
 		}
-		return suffix + "."
 	}
-	names := []string{marks(p.Suffix)}
-	if !strings.Contains(p.Suffix, ".") {
-		names = append(names, p.Searched...)
-	}
-	return append(names, lists.Map(p.FormerSuffixes(), marks)...)
+	return names
+}
+
+// searchedAfter returns those of Searched that begin with a suffix, if that has one label.
+func (p Plan) searchedAfter(suffix string) []string {
+	return lists.Filter(p.Searched, func(name string) bool { return strings.HasPrefix(name, suffix+".") && !strings.Contains(suffix, ".") })
 }
 
 // FormerSuffixes returns those that programs may still use.

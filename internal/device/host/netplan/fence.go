@@ -32,7 +32,7 @@ type Fence struct {
 	Served  []netip.Prefix `json:"served,omitempty"`
 	// Shared are the addresses that move between it and its partner, if it has one.
 	Shared []netip.Addr `json:"shared,omitempty"`
-	// Closed are those that it has stopped serving. It still proves their LANs.
+	// Closed are those that it has stopped serving. Its guards still treat them as served, and its gate does not.
 	Closed []netip.Prefix `json:"closed,omitempty"`
 	// Crossings are as in Behind.
 	Crossings []policy.Crossing `json:"crossings,omitempty"`
@@ -112,7 +112,7 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	if _, paired := l.Roster.Partner(l.Self); paired {
 		next.Shared = l.Roster.Principal(self).Shared
 	}
-	next.Closed = append(next.Closed, l.Roster.Hosted(self)[len(next.Served):]...)
+	next.Closed = unrouted(l.Roster.Hosted(self)[len(next.Served):], l.Routes)
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
 		if !l.Holds(c.End) && !seen[c.Hosts] {
@@ -124,6 +124,20 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 		next.Since = l.Since()
 	}
 	return next
+}
+
+// unrouted returns the parts of some closed subnets that no route has taken since.
+func unrouted(closed []netip.Prefix, routes []policy.End) []netip.Prefix {
+	if len(closed) == 0 {
+		return nil
+	}
+	var b netipx.IPSetBuilder
+	b.AddSet(SetOf(closed))
+	for _, route := range routes {
+		b.RemovePrefix(route.Hosts)
+	}
+	rest, _ := b.IPSet() // all are valid
+	return append([]netip.Prefix(nil), rest.Prefixes()...)
 }
 
 // Leftover is what an earlier process left in the kernel. It is newer than the saved fence if the disk was full, or has been restored.

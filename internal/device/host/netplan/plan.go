@@ -46,8 +46,6 @@ type Plan struct {
 	Served  []netip.Prefix
 	Reaches []Reach
 	Behind  Behind
-	// closed are the Reaches of the Fence's Closed.
-	closed []Reach
 	// Onward are the only routers to which this machine passes on what is fenced, by the link that it came by. They last as Proved does.
 	Onward []netip.Addr
 	// Returns lead answers to the mesh's addresses back through the gateway, and Outward are the routers that must not get those. Both last as Proved does.
@@ -76,7 +74,7 @@ type Plan struct {
 	Suffix   string
 	// Suffixes are the Fence's.
 	Suffixes []string
-	// Searched are Suffix with each search domain after it, and Reverse the zones of Ranges in in-addr.arpa.
+	// Searched are each suffix with each search domain after it, and Reverse the zones of Ranges in in-addr.arpa.
 	Searched, Reverse []string
 	// Spare is the mesh address before the resolver's, which nobody has.
 	Spare netip.Addr
@@ -139,6 +137,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 		return Plan{}
 	}
 	var unproved Plan
+	f.Served = append(slices.Clip(f.Served), f.Closed...)
 	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Undated: s.Undated, Doors: s.Doors}
 	if s.Outdated {
 		behind.Crossings, behind.Timed = nil, nil
@@ -187,7 +186,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.answerByLeader(f.Shared, n)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
 	p.keepBehind(behind, s.Proofs)
-	p.closed = serving(f.Closed, n, s.Settings.Subnets).Reaches
+	p.Obstacles = slices.DeleteFunc(p.Obstacles, func(o Obstacle) bool { return o.Hosts.IsValid() && SetOf(f.Closed).ContainsPrefix(o.Hosts) })
 	if p.Unsure {
 		p.Nearby = n.nearby()
 		p.warn("this device does not know the mesh's addresses yet, so it forwards nothing by its default route, and opens nothing to a private address there. " +

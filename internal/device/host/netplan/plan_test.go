@@ -193,6 +193,24 @@ func TestAMachineThatIsAstrayFencesItsOwnSubnetAndStillKnowsItsLink(t *testing.T
 	}
 }
 
+func TestAFormerSuffixOfOneLabelIsGuardedBeforeASearchDomain(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	f.Suffix, f.Suffixes = "mesh.example.org", []string{"moraine", "mesh.example.org"}
+	p := netplan.New(f, netplan.Neighbourhood{Search: []string{"home.example"}}, netplan.Situation{})
+	if names := p.MeshNames(); !slices.Contains(names, "moraine.") || !slices.Contains(names, "moraine.home.example") || p.Warnings != nil {
+		t.Errorf("it guards %v, and warns %q", names, p.Warnings)
+	}
+}
+
+func TestAGatewayKeepsAClosedSubnetSealedAndOffItsUplink(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	f.Closed = []netip.Prefix{netip.MustParsePrefix("192.168.10.0/24")}
+	p := netplan.New(f, plantest.LAN("10.0.0.5/24", "10.0.0.1"), netplan.Situation{})
+	if !slices.Equal(p.Behind.Subnets, f.Closed) || len(p.Reaches) != 1 || p.Reaches[0].Links != nil || len(p.Obstacles) > 0 {
+		t.Errorf("%+v", p)
+	}
+}
+
 func TestTheFirstSuffixStaysGuarded(t *testing.T) {
 	f := plantest.Fence(2, 4)
 	f.Suffix = "mesh.example.org"

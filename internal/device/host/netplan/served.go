@@ -123,7 +123,7 @@ func (p Plan) LeadsTo(link int, hosts netip.Prefix) bool {
 
 // IsHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) IsHome(link int, hosts netip.Prefix) bool {
-	return isHome(p.Behind.Reaches, link, hosts) || isHome(p.closed, link, hosts)
+	return isHome(p.Behind.Reaches, link, hosts)
 }
 
 func isHome(reaches []Reach, link int, hosts netip.Prefix) bool {

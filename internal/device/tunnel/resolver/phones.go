@@ -129,7 +129,11 @@ func (r *ForPhones) answer(phone wire.Key, network string, query []byte) []byte 
 		return nil
 	}
 	answer[3] |= recursionFlag
-	if _, member := asPhone.Member(phone); !member || !refused(answer) || r.formerName(query) {
+	if _, member := asPhone.Member(phone); !member || !refused(answer) {
+		return answer
+	}
+	if r.formerName(query) { // after a refusal the phone would ask its next server
+		answer[3] = answer[3]&^codeMask | byte(dns.RCodeNameError)
 		return answer
 	}
 	if r.crowded(phone) {

@@ -40,6 +40,8 @@ func TestAPhonesQueryUnderAFormerSuffixGoesToNoOtherServerUntilThatIsReleased(t 
 		v = &view.View{Self: org.Key("clinic-1-gateway"), Roster: org.Head.Roster, Position: org.Head.Header.Position}
 		if kept := r.formerName(asked); kept != (i == 1) {
 			t.Errorf("after change %d it is kept in: %t", i+1, kept)
+		} else if kept && refused(r.answer(v.Self, "udp", asked)) {
+			t.Error("it is refused, so the phone asks its next server")
 		}
 	}
 }
