@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/roster"
 )
@@ -29,11 +30,24 @@ func (s *Session) Correction(build func(*roster.Roster) (roster.Change, error), 
 			continue
 		}
 		c.Seen = s.Head.Roster.Revision()
-		if _, problems := s.Roster().Apply(append(own, c)...); len(problems) > 0 {
-			return Item{}, true, fmt.Errorf("%w: your request %s is still open, and this cannot undo it yet; have an admin reject that, or run this again once it is accepted",
-				roster.ErrOverruled, own[len(own)-1].ID().Short())
+		related := lists.Filter(own, func(o roster.Change) bool { return len(lists.Among(o.Subjects(), c.Subjects())) > 0 })
+		_, without := s.Roster().Apply(related...)
+		if _, with := s.Roster().Apply(append(related, c)...); len(related) > 0 && len(with) > len(without) {
+			return Item{}, true, fmt.Errorf("%w: your request %s is still open, and this cannot undo it yet; end that with 'qmesh reject %[2]s', or run this again once it is accepted",
+				roster.ErrOverruled, s.overruling(related, c).ID().Short())
 		}
 		return newItem(before, false, name(&c, c.ID())), true, nil
 	}
 	return Item{}, false, nil
+}
+
+// overruling returns the last of some requests that a correction would undo, and cannot.
+func (s *Session) overruling(requests []roster.Change, c roster.Change) *roster.Change {
+	for _, o := range slices.Backward(requests) {
+		changed, _ := s.Roster().Apply(o)
+		if _, problems := s.Roster().Apply(o, c); len(problems) > 0 && !changesNothing(changed, c) {
+			return &o
+		}
+	}
+	return &requests[len(requests)-1]
 }

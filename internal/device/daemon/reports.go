@@ -10,7 +10,6 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
-	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
@@ -138,15 +137,14 @@ func (d *Daemon) Granted(context.Context) ([]api.Report, error) {
 	})
 }
 
-// holdsReport tells only a member.
+// holdsReport tells only a member. Asked about a request, it says whether it holds that one's dismissal.
 func (d *Daemon) holdsReport(asker wire.Key, report reportState) (held bool) {
 	if _, member := d.View().Member(asker); member {
 		d.step(func(r *replica.Replica, now clock.Time) {
-			requests, _ := r.Requests()
+			_, dismissed := r.DismissalOf(report.id)
 			_ = r.Reports(now, func(b *reports.Book) error { // with no book it cannot say
-				if held = b.Holds(report.id); report.closed {
-					held = !slices.ContainsFunc(b.Waiting(), func(open reports.Report) bool { return open.Claim.ID() == report.id }) &&
-						!slices.ContainsFunc(requests, func(open delegation.Request) bool { return open.Tally.Change == report.id })
+				if held = dismissed || b.Holds(report.id); report.closed {
+					held = !slices.ContainsFunc(b.Waiting(), func(open reports.Report) bool { return open.Claim.ID() == report.id })
 				}
 				return nil
 			})

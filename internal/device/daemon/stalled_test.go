@@ -30,6 +30,9 @@ func TestARequestThatIsTakenBackRaisesNoReport(t *testing.T) {
 	dismissal, err := reports.Dismiss(m.org.Scope, m.org.Admins[0], stalled[1].Request)
 	m.must(err)
 	m.must(d.Dismiss(t.Context(), dismissal))
+	if !d.holdsReport(d.key(), reportState{id: stalled[1].Request}) || d.holdsReport(d.key(), reportState{id: stalled[2].Request}) {
+		t.Error("it does not confirm just the dismissal that it holds")
+	}
 	for _, w := range stalled {
 		m.must(d.reportStall(w, nil))
 	}

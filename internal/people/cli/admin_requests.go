@@ -73,7 +73,7 @@ func (s *sitting) rejectRequests(ctx context.Context, ids []string) (others []st
 		if err := s.checkAdmin(); err != nil && r.Change.Warrant.Key != s.key.Public() {
 			return nil, err
 		}
-		s.notef("End request %s, for every agent: %s", r.Tally.Change.Short(), signer.Summary(s.ledger.Roster(), r.Change))
+		s.notef("End request %s: %s", r.Tally.Change.Short(), signer.Summary(s.ledger.Roster(), r.Change))
 	}
 	if err := s.confirm(ctx, "Sign?"); err != nil {
 		return nil, err
@@ -111,8 +111,8 @@ func (s *sitting) endRequest(ctx context.Context, r delegation.Request) error {
 	} else if still, _ := requestsAmong(requests.Open, []string{id.String()}); len(still) > 0 {
 		return withNext(fmt.Errorf("this device's daemon has not ended request %s", id.Short()), "restart it with this release")
 	}
-	s.track(outcome.Subject{ID: id, From: s.began + 1, Rejected: true, Report: true})
-	s.notef("Ended request %s.", id.Short())
+	s.track(outcome.Subject{ID: id, From: s.began + 1, Rejected: true, Report: true, Request: true})
+	s.notef("Ended request %s here. Agents that this does not reach, as on daemons of release 9ee9c0cb, can still land it if they are a quorum.", id.Short())
 	for _, key := range lists.Filter(r.Change.Remove, s.ledger.Barred) {
 		s.notef("But %s is cut off already, and stays so.", s.ledger.Roster().Label(key))
 	}

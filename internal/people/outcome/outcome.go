@@ -31,6 +31,8 @@ type Subject struct {
 	Rejected bool
 	// Report means that it is a report, which the command has dismissed.
 	Report bool
+	// Request means that what it has dismissed is a delegate's request instead.
+	Request bool
 }
 
 // A Stage is how far one change has come.
@@ -69,6 +71,8 @@ type Change struct {
 	// removed holds the keys that it cuts off.
 	removed []wire.Key
 	report  bool
+	// request is confirmed only by a voucher that holds its dismissal, which none of release 9ee9c0cb does.
+	request bool
 }
 
 // A State sums a command up.
@@ -133,7 +137,7 @@ func Confirm(ctx context.Context, others api.Confirmer, r Report) map[wire.Hash]
 		if c.Stage != Unconfirmed || !c.report {
 			continue
 		}
-		if yes, _ := others.Confirm(ctx, api.News{At: api.AtVouchers, Report: c.Hash, Closed: true}); !yes {
+		if yes, _ := others.Confirm(ctx, api.News{At: api.AtVouchers, Report: c.Hash, Closed: !c.request}); !yes {
 			break // and so would the next be, seconds later
 		}
 		confirmed[c.Hash] = c.Here
@@ -188,7 +192,7 @@ func (f Facts) needsWord(s Subject, c Change) bool {
 
 // progress goes by this device alone. Listed returns what waits there for every admin.
 func (f Facts) progress(s Subject, listed func() []signer.Item) Change {
-	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove, report: s.Report}
+	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove, report: s.Report, request: s.Request}
 	if s.Report {
 		return c
 	}
