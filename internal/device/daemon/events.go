@@ -6,12 +6,13 @@ import (
 	"log/slog"
 	"sync"
 
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
 )
 
-// watchBacklog is how many events a watcher may fall behind by.
-const watchBacklog = 16 << 10
+// watchBacklog is how many events a watcher may fall behind by. The largest removal reports each key twice, in a moment.
+const watchBacklog = 16<<10 + 2*chain.MaxOrderList
 
 var errBehind = errors.New("events were produced faster than they were read, and some would be missing; watch again")
 
@@ -24,9 +25,13 @@ type hub struct {
 func (h *hub) publish(e view.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	var shared *view.Event
 	for w := range h.watchers {
+		if shared == nil {
+			shared = new(e)
+		}
 		select {
-		case w <- new(e):
+		case w <- shared:
 		default:
 			delete(h.watchers, w)
 			close(w)

@@ -9,7 +9,9 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
 )
 
 func manyKeys(n int) []wire.Key {
@@ -65,4 +67,18 @@ func TestTheReaderTakesATheftWhileALongOrderIsVerified(t *testing.T) {
 	m.await("the thief is barred", func() bool { return d.View().IsBarred(stolen) })
 	close(released)
 	m.await("the long order is in force", func() bool { return d.View().IsBarred(many[0]) })
+}
+
+func TestAWatcherHearsOfTheTheftAfterTheLargestRemoval(t *testing.T) {
+	t.Parallel()
+	var h hub
+	events, cancel := h.subscribe()
+	defer cancel()
+	for range chain.MaxOrderList {
+		h.publish(view.Event{Kind: view.Barred})
+		h.publish(view.Event{Kind: view.Saved})
+	}
+	if h.publish(view.Event{Kind: view.Barred}); !h.watched() || len(events) != 2*chain.MaxOrderList+1 {
+		t.Errorf("the stream ended after %d events", len(events))
+	}
 }
