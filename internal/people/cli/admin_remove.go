@@ -111,6 +111,9 @@ func (a *app) readDevices(file string) (devices []string, err error) {
 
 // remove proposes a removal, or joins it.
 func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
+	if n := len(p.Change.Remove); n > removal.MaxKeys { // which the signature would refuse, half a minute later
+		return fmt.Errorf("%w: one change removes at most %d devices, and this names %d", wire.ErrOversized, removal.MaxKeys, n)
+	}
 	if err := s.readFor(ctx, p.Change); err != nil {
 		return err
 	}
