@@ -25,6 +25,8 @@ const (
 	MaxBytes = 24 << 10
 	// maxLapsed bounds the removals that a device keeps in sight after their time.
 	maxLapsed = 4 * Quota
+	// maxUnheard bounds the dismissals that a device takes within a request's lifetime, of requests that it lacks.
+	maxUnheard = 4 * Quota
 	// A neighbour that was behind in the log refuses a request. So it is sent again, after firstRepeat and then ever later.
 	firstRepeat = 2 * time.Second
 )
@@ -60,8 +62,11 @@ type Host interface {
 	// Dismissed reports whether an admin has dismissed the request or a report on it, or its delegate has withdrawn it. Call Review when that may have changed.
 	Dismissed(r Request) bool
 	// KeepDismissal stores one that names the request itself, and SendDismissal sends whatever has ended a request.
+	// The request has no Change if it has not reached this device.
 	KeepDismissal(r Request, d reports.Dismissal)
 	SendDismissal(to wire.Key, r Request)
+	// Knows reports whether an id is that of a report here, or of a dismissal that was kept.
+	Knows(id wire.Hash) bool
 	// Took is told of a request that is not open here, and whose uses are gone.
 	Took(c *roster.Change)
 }
@@ -208,19 +213,23 @@ func (b *Board) admit(now time.Duration, from wire.Key, in Request) error {
 func (b *Board) Review() {
 	for _, p := range lists.Filter(slices.Concat(b.open, b.lapsed), func(p *posting) bool { return b.host.Dismissed(p.Request) }) {
 		b.open, b.lapsed = lists.Without(b.open, []*posting{p}), lists.Without(b.lapsed, []*posting{p})
-		b.ended = append(b.ended, p)
-		for _, peer := range b.host.Links() {
-			b.host.SendDismissal(peer, p.Request)
-		}
+		b.end(p)
 	}
 }
 
-// Dismiss ends the request that a dismissal names, if there is one. Any admin may sign that, and so may the request's delegate.
-func (b *Board) Dismiss(d reports.Dismissal) error {
+func (b *Board) end(p *posting) {
+	b.ended = append(b.ended, p)
+	for _, peer := range b.host.Links() {
+		b.host.SendDismissal(peer, p.Request)
+	}
+}
+
+// Dismiss ends the request that a dismissal names. Any admin may sign that, and so may the request's delegate.
+func (b *Board) Dismiss(now time.Duration, d reports.Dismissal) error {
 	held := slices.Concat(b.open, b.lapsed)
 	i, l := indexOf(held, d.Report), b.host.Ledger()
 	if i < 0 {
-		return nil
+		return b.dismissUnheard(now, d)
 	}
 	r := held[i].Request
 	if d.Admin != r.Change.Warrant.Key && !l.Roster().Authority().IsAdmin(d.Admin) {
@@ -231,6 +240,24 @@ func (b *Board) Dismiss(d reports.Dismissal) error {
 	}
 	b.host.KeepDismissal(r, d)
 	b.Review()
+	return nil
+}
+
+// dismissUnheard keeps an admin's dismissal of a request that is not here, as after a restart. A device that is away may yet bring that.
+func (b *Board) dismissUnheard(now time.Duration, d reports.Dismissal) error {
+	l := b.host.Ledger()
+	if b.host.Knows(d.Report) || !l.Roster().Authority().IsAdmin(d.Admin) {
+		return nil
+	}
+	if lists.Count(b.ended, func(p *posting) bool { return p.Change == nil }) >= maxUnheard {
+		return fmt.Errorf("%w: too many dismissals name nothing that this device holds", chain.ErrQuota)
+	}
+	if err := d.Verify(l.Scope()); err != nil {
+		return err
+	}
+	p := &posting{Request: Request{Tally: chain.Tally{Change: d.Report}}, arrived: now}
+	b.host.KeepDismissal(p.Request, d)
+	b.end(p)
 	return nil
 }
 

@@ -39,7 +39,8 @@ func (d *device) Followed() []wire.Key        { return []wire.Key{feed} }
 func (d *device) Send(to wire.Key, r Request) { d.sent[to] = append(d.sent[to], r) }
 func (d *device) Changed(Request)             {}
 
-func (d *device) Took(*roster.Change) {}
+func (d *device) Knows(id wire.Hash) bool { return id == d.dismissed }
+func (d *device) Took(*roster.Change)     {}
 
 func (d *device) Dismissed(r Request) bool                     { return r.Tally.Change == d.dismissed }
 func (d *device) KeepDismissal(r Request, _ reports.Dismissal) { d.dismissed = r.Tally.Change }
@@ -176,7 +177,7 @@ func TestWhoeverMayHoldADismissedRequestIsTold(t *testing.T) {
 	r := d.request(0, "")
 	dismiss := func(by wire.Signer) error {
 		dismissal, _ := reports.Dismiss(d.org.Scope, by, r.Tally.Change)
-		return d.Dismiss(dismissal)
+		return d.Dismiss(0, dismissal)
 	}
 	if err := d.Receive(0, source, r); err != nil {
 		t.Fatal(err)
@@ -184,7 +185,7 @@ func TestWhoeverMayHoldADismissedRequestIsTold(t *testing.T) {
 	if err := dismiss(d.org.Signer("clinic-1-device-1")); !errors.Is(err, wire.ErrForged) || len(d.Open()) != 1 {
 		t.Errorf("a member's dismissal: %v", err)
 	}
-	if err := d.Dismiss(reports.Dismissal{Report: r.Tally.Change, Admin: d.org.Admins[0].Public()}); !errors.Is(err, wire.ErrForged) {
+	if err := d.Dismiss(0, reports.Dismissal{Report: r.Tally.Change, Admin: d.org.Admins[0].Public()}); !errors.Is(err, wire.ErrForged) {
 		t.Errorf("an unsigned dismissal: %v", err)
 	}
 	if err := dismiss(d.org.Admins[0]); err != nil || len(d.Open()) > 0 {
@@ -239,10 +240,33 @@ func TestARemovalThatHasLapsedStaysInSightUntilItIsAnswered(t *testing.T) {
 		t.Fatalf("%d are open, and %d have lapsed", len(d.Open()), len(d.Lapsed()))
 	}
 	dismissal, _ := reports.Dismiss(d.org.Scope, d.org.Admins[0], falseAlarm.Tally.Change)
-	if err := d.Dismiss(dismissal); err != nil || len(d.Lapsed()) != 1 || d.Lapsed()[0].Tally.Change != theft.Tally.Change {
+	if err := d.Dismiss(0, dismissal); err != nil || len(d.Lapsed()) != 1 || d.Lapsed()[0].Tally.Change != theft.Tally.Change {
 		t.Errorf("%v, and %+v have lapsed", err, d.Lapsed())
 	}
 	if _, err := d.ledger.Add(d.org.Removal([]wire.Key{stolen}, d.org.Admins...)); err != nil || len(d.Lapsed()) > 0 {
 		t.Errorf("%v, and %+v have lapsed", err, d.Lapsed())
+	}
+}
+
+func TestADismissalThatComesBeforeItsRequestEndsIt(t *testing.T) {
+	d := newDevice()
+	r := d.request(0, "")
+	dismiss := func(by wire.Signer, id wire.Hash) error {
+		dismissal, _ := reports.Dismiss(d.org.Scope, by, id)
+		return d.Dismiss(0, dismissal)
+	}
+	if _ = dismiss(chaintest.Helpdesk, r.Tally.Change); len(d.told) > 0 {
+		t.Error("it takes the word of a delegate whose request that may not be")
+	}
+	if err := errors.Join(dismiss(d.org.Admins[0], r.Tally.Change), dismiss(d.org.Admins[0], r.Tally.Change)); err != nil || len(d.told) != 2 {
+		t.Errorf("%v, and it told %v", err, d.told)
+	}
+	if err := d.Receive(0, source, r); !errors.Is(err, wire.ErrReplayed) || len(d.Open()) > 0 {
+		t.Errorf("the request comes: %v", err)
+	}
+	for i := range maxUnheard {
+		if err := dismiss(d.org.Admins[0], wire.Hash{1, byte(i)}); errors.Is(err, chain.ErrQuota) != (i == maxUnheard-1) {
+			t.Errorf("dismissal %d: %v", i, err)
+		}
 	}
 }

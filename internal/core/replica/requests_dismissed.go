@@ -20,7 +20,16 @@ type dismissedRequest struct {
 }
 
 func (h boardHost) KeepDismissal(request delegation.Request, d reports.Dismissal) {
-	h.r.put(dismissedPrefix+d.Report.String(), wire.Encode(dismissedRequest{d, request.Change.Remove}))
+	kept := dismissedRequest{Dismissal: d}
+	if request.Change != nil {
+		kept.Spared = request.Change.Remove
+	}
+	h.r.put(dismissedPrefix+d.Report.String(), wire.Encode(kept))
+}
+
+func (h boardHost) Knows(id wire.Hash) bool {
+	_, kept := h.r.DismissalOf(id)
+	return kept || h.r.v.book.Holds(id)
 }
 
 // DismissalOf returns the dismissal that names a request. One that cannot be read is as good as none, since the neighbours hold it too.
@@ -40,7 +49,7 @@ func (r *Replica) TakenBack(delegate wire.Key, request wire.Hash) bool {
 func (h boardHost) dismissal(request delegation.Request) (m reports.Message, dismissed bool) {
 	if d, ok := h.r.DismissalOf(request.Tally.Change); ok {
 		return reports.Message{Dismissals: []reports.Dismissal{d}}, true
-	} else if h.r.v.book == nil {
+	} else if h.r.v.book == nil || request.Change == nil {
 		return m, false
 	}
 	return request.DismissedIn(h.r.v.book)
@@ -57,7 +66,11 @@ func (v *vouching) receiveReports(from wire.Key, m reports.Message) error {
 	if err := m.CheckSize(); err != nil {
 		return err
 	}
-	return cmp.Or(v.book.Receive(from, m), cmp.Or(lists.Map(m.Dismissals, v.board.Dismiss)...))
+	refusal := v.book.Receive(from, m)
+	for _, d := range m.Dismissals {
+		refusal = cmp.Or(refusal, v.board.Dismiss(v.r.now.Boot, d))
+	}
+	return refusal
 }
 
 // Dismiss takes a dismissal of a report or of a request from a local command.
