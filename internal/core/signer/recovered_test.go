@@ -160,19 +160,15 @@ func TestARecoveredKeyApprovesAndLeavesTheVotesToTheOthers(t *testing.T) {
 }
 
 func TestARecoveredKeyVotesWhereTheOthersCannotDoWithoutIt(t *testing.T) {
-	t.Run("its owner approves again", func(t *testing.T) {
+	t.Run("its owner proposes, and does not just approve again", func(t *testing.T) {
 		w, _ := abstaining(t, 3)
 		id := w.propose(2, w.mesh, w.add("new"))
-		_ = w.tryApprove(1, w.mesh, id)
+		for _, again := range []string{id, id, ""} {
+			_ = w.tryApprove(1, w.mesh, again)
+		}
 		w.expect("-new")
-		w.approve(w.mesh, id, 1)
-		w.approve(w.mesh, w.propose(2, w.mesh, w.add("next")), 1)
+		w.approve(w.mesh, w.propose(1, w.mesh, w.add("next")), 2)
 		w.expect("new", "next")
-	})
-	t.Run("its owner proposes", func(t *testing.T) {
-		w, _ := abstaining(t, 3)
-		w.approve(w.mesh, w.propose(1, w.mesh, w.add("new")), 2)
-		w.expect("new")
 	})
 	t.Run("the proposer was recovered too", func(t *testing.T) {
 		w, _ := abstaining(t, 3)

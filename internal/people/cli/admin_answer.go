@@ -19,7 +19,7 @@ func afterRecovery(r *signer.Record) string {
 		return markedAdvice
 	}
 	return "The key approves changes and signs removals, but leaves the votes to the other admins, since a second vote in one place would freeze the log. " +
-		"It votes again once you propose a change, or approve a decided one again. First let every device at which you signed lately come online. " + markedAdvice
+		"It votes again once you propose a change. First let every device at which you signed lately come online. " + markedAdvice
 }
 
 // A deposition is what a key is about to tell some restored vouchers.

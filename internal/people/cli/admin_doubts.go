@@ -83,6 +83,9 @@ func (s *sitting) takeLeaveOut(ctx context.Context, ids []string) (err error) {
 
 // showWord says what the owner vouches for, and refuses to approve a change and disown it at once.
 func (s *sitting) showWord(d decision) error {
+	if d.proposal && s.view.Record.Abstains() {
+		s.notef("WARNING: proposing makes this recovered key vote again. If a device that is off holds a vote that the key has forgotten, the log will freeze.")
+	}
 	for _, item := range s.word.leftOut {
 		s.notef("Leave %s out of the log, though it may never have landed: %s", item.ID, item.Summary)
 		s.notef("    If it is still wanted, propose it afresh.")

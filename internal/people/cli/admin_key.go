@@ -79,9 +79,8 @@ freezes the log until the admins pardon you. So use a connected device, after
 every device at which you signed lately has been in touch.
 
 The key can approve at once. Unless every device answers, it leaves the votes to
-the other admins until you propose a change, or approve a decided one again. It
-cannot vouch for a restored voucher's log until a change that it proposes, such
-as 'qmesh rotate', is accepted.`,
+the other admins until you propose a change. It cannot vouch for a restored
+voucher's log until such a change, like 'qmesh rotate', is accepted.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
