@@ -55,8 +55,10 @@ func target(id stack.TransportEndpointID) netip.AddrPort {
 // A carrier calls accept if it can carry a connection, and returns when that has ended.
 type carrier func(to netip.AddrPort, accept func() (net.Conn, error))
 
-// forwardTCP returns a handler for the segments that belong to no connection or listener.
-func (l *layer) forwardTCP(carry carrier) func(stack.TransportEndpointID, *stack.PacketBuffer) bool {
+// A segmentHandler takes the segments that belong to no connection or listener.
+type segmentHandler = func(stack.TransportEndpointID, *stack.PacketBuffer) bool
+
+func (l *layer) forwardTCP(carry carrier) segmentHandler {
 	dialling := &dials{byCaller: map[tcpip.Address]int{}}
 	return tcp.NewForwarder(l.Stack, leastBuffer, maxOpening, func(r *tcp.ForwarderRequest) { l.relayTCP(r, dialling, carry) }).HandlePacket
 }

@@ -58,7 +58,7 @@ type Stack struct {
 	outbox   outbox
 	repeater repeater
 	budgets  budgets
-	// offered holds a carrier for each port that was given to Offer.
+	// offered holds a segmentHandler for each port that was given to Offer.
 	offered sync.Map
 	// Read owns this.
 	reader reader
@@ -120,13 +120,9 @@ func (s *Stack) newLayer() *layer {
 
 func (s *Stack) newOwnLayer() *layer {
 	l := s.newLayer()
-	forward := l.forwardTCP(func(to netip.AddrPort, accept func() (net.Conn, error)) {
-		carry, _ := s.offered.Load(to.Port())
-		carry.(portCarrier)(accept)
-	})
 	l.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, packet *stack.PacketBuffer) bool {
-		_, offered := s.offered.Load(id.LocalPort)
-		return offered && forward(id, packet)
+		forward, offered := s.offered.Load(id.LocalPort)
+		return offered && forward.(segmentHandler)(id, packet)
 	})
 	return l
 }
@@ -194,15 +190,17 @@ func (s *Stack) Listen(port uint16) (net.Listener, error) {
 	return b.own.listenTCP(port)
 }
 
-type portCarrier = func(accept func() (net.Conn, error))
-
-// Offer is Config.Relay for one of this device's own TCP ports.
+// Offer is Config.Relay for one of this device's own TCP ports. Each has its own bounds, so that a service which hangs holds up no other.
 func (s *Stack) Offer(port uint16, carry func(accept func() (net.Conn, error))) error {
-	if _, taken := s.offered.LoadOrStore(port, carry); taken {
+	b, err := s.ready(false)
+	if err != nil {
+		return err
+	}
+	forward := b.own.forwardTCP(func(_ netip.AddrPort, accept func() (net.Conn, error)) { carry(accept) })
+	if _, taken := s.offered.LoadOrStore(port, forward); taken {
 		return syscall.EADDRINUSE
 	}
-	_, err := s.ready(false)
-	return err
+	return nil
 }
 
 // ListenUDP opens a UDP port.
