@@ -64,6 +64,8 @@ type speaker struct {
 	lease, grace time.Duration
 	// benchedAt is when it last said that it waits at another site, or 0.
 	benchedAt time.Duration
+	// visited is set once it has been in touch with another of its network's devices.
+	visited bool
 }
 
 // A speaker that keeps in touch is never older than three rounds here.
@@ -157,7 +159,7 @@ func (n *Node) isVoucher(sp *speaker) bool { return n.view.IsVoucher(sp.key) }
 func (n *Node) best(s *site) (best *speaker) {
 	for _, sp := range s.speakers {
 		switch {
-		case n.benched(sp):
+		case n.benched(s, sp):
 		case sp.voucher() && !n.late(sp):
 			return sp
 		case best != nil && !best.known && n.bygone(s, sp):
@@ -165,7 +167,7 @@ func (n *Node) best(s *site) (best *speaker) {
 			best = sp
 		}
 	}
-	if best == nil && slices.ContainsFunc(s.speakers, n.benched) || best != nil && s.former.heardAfter(best) {
+	if best == nil && n.hasBenched(s) || best != nil && s.former.heardAfter(best) {
 		return &s.former
 	}
 	return best
@@ -193,6 +195,7 @@ func (n *Node) update(sp *speaker) {
 	case w.heard > sp.heard-n.liveFor():
 		sp.heard, sp.pulse = max(sp.heard, w.heard), w.pulse
 	}
+	sp.visited = sp.visited || sp.pulse.Up > 1
 	n.boundLease(sp)
 }
 

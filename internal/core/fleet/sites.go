@@ -105,7 +105,7 @@ func (n *Node) Sites(now time.Duration, v *view.View) (sites map[string]Site, cu
 func (n *Node) lastWord(s *site) *speaker {
 	last := &s.earlier
 	for _, sp := range append(slices.Clip(s.speakers), &s.former) {
-		if sp.heardAfter(last) && !n.benched(sp) {
+		if sp.heardAfter(last) && !n.benched(s, sp) {
 			last = sp
 		}
 	}
@@ -155,7 +155,7 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 		return Degraded, "cut off from most other sites", false
 	case slices.ContainsFunc(s.speakers, gone):
 		return Degraded, GatewaySilent, n.now-n.doubtedAt > n.patience()
-	case slices.ContainsFunc(s.speakers, n.benched):
+	case n.hasBenched(s):
 		return Degraded, "its new gateway is still at another site", false
 	case len(n.silentVouchers(s)) > 0:
 		return Degraded, GatewayUnheard, false

@@ -75,9 +75,18 @@ func (n *Node) heardOfBench(from wire.Key) {
 	}
 }
 
-// benched reports whether a voucher's last pulse came from another site than its own.
-func (n *Node) benched(sp *speaker) bool {
-	return sp.benchedAt != 0 && (!sp.known || sp.heard-sp.benchedAt < n.lateAfter())
+// benched reports whether a voucher's last pulse came from another site than its own. It may only seem so to the voucher, since
+// a network of lone laptops has no site. So it must be alone, and a stand-in or another gateway must have shown that there is one.
+func (n *Node) benched(s *site, sp *speaker) bool {
+	if said := sp.benchedAt != 0 && (!sp.known || sp.heard-sp.benchedAt < n.lateAfter()); !said || sp.pulse.Up > 1 {
+		return false
+	}
+	hadCompany := func(other *speaker) bool { return other.pulse.Up >= household }
+	return s.standIn().known || !sp.visited && (hadCompany(&s.former) || slices.ContainsFunc(s.speakers, hadCompany))
+}
+
+func (n *Node) hasBenched(s *site) bool {
+	return slices.ContainsFunc(s.speakers, func(sp *speaker) bool { return n.benched(s, sp) })
 }
 
 // Away returns the gateways among some members that cannot be taken to be at their sites. It asks each that has not said that it is. Poll it.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,9 +78,15 @@ func TestASiteThatFilesRenewHasNotLapsed(t *testing.T) {
 }
 
 // withSpare returns a world in which a site has just gone dark, and has got a new gateway that is not there.
-func withSpare(t *testing.T, replaces bool) (w *world, old, spare *device) {
+func withSpare(t *testing.T, replaces bool, computers int) (w *world, old, spare *device) {
 	w = settled(t, 7)
 	old = w.gateways[6]
+	for i := range computers {
+		key := wire.KeyFromSeed(wire.Digest("test/1", i)).Public()
+		w.apply(roster.Change{Add: []roster.Member{{Key: key, Tunnel: wire.TunnelKey(key), Name: fmt.Sprint("pc", i), Networks: []string{old.site}}}})
+		old.around.Nearby = append(old.around.Nearby, key)
+	}
+	w.run(promise)
 	signer := wire.KeyFromSeed(wire.Digest("test/1", "spare"))
 	spare = &device{key: signer.Public(), signer: signer, site: old.site, around: Surroundings{Hubs: w.hubs}}
 	c := roster.Change{AddVouchers: []wire.Key{spare.key}, Add: []roster.Member{{Key: spare.key, Tunnel: wire.TunnelKey(spare.key), Name: "spare", Networks: []string{old.site}}}}
@@ -96,7 +103,15 @@ func withSpare(t *testing.T, replaces bool) (w *world, old, spare *device) {
 // It looks just like a gateway that has replaced another in a data centre.
 func TestKnownIssueAGatewayAloneOnABenchHidesItsDarkSite(t *testing.T) {
 	t.Parallel()
-	w, old, _ := withSpare(t, true)
+	w, old, _ := withSpare(t, true, household)
+	w.run(2 * promise)
+	w.want(w.gateways[:6], old, OK)
+}
+
+func TestAGatewayOfLoneLaptopsIsAtItsSiteBesideAnotherVoucher(t *testing.T) {
+	t.Parallel()
+	w, old, heir := withSpare(t, true, 0)
+	heir.around.Nearby = []wire.Key{w.gateways[0].key}
 	w.run(2 * promise)
 	w.want(w.gateways[:6], old, OK)
 }
@@ -104,7 +119,7 @@ func TestKnownIssueAGatewayAloneOnABenchHidesItsDarkSite(t *testing.T) {
 func TestAGatewayOnTheBenchDoesNotHideItsDarkSite(t *testing.T) {
 	t.Parallel()
 	for _, replaces := range []bool{false, true} {
-		w, old, spare := withSpare(t, replaces)
+		w, old, spare := withSpare(t, replaces, household)
 		others := w.gateways[:6]
 		spare.around.Nearby = []wire.Key{others[0].key}
 		w.run(2 * promise)
