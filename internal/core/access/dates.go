@@ -130,7 +130,7 @@ func (d *dates) dateEntries(h *chain.History, notes store.Reader, now moment) er
 		}
 	}
 	for p := 1; p < len(entries); p++ {
-		if !acceptedAlone(notedAt, p) {
+		if beforeAGap := p+1 == len(entries) && !h.Whole(); beforeAGap || !acceptedAlone(notedAt, p) {
 			d.entries[p].from = min(d.entries[p].from, signed[p].from, proposal(&entries[p]))
 		}
 		d.entries[p].from = max(d.entries[p].from, d.entries[p-1].from)

@@ -72,6 +72,22 @@ func TestAHistoryWithAGapAnswersOnlyForTimesBeforeIt(t *testing.T) {
 	}
 }
 
+func TestALateQuorumJustBeforeAGapHidesNobody(t *testing.T) {
+	w := newWorld(t, 1, roster.LatestFormat)
+	w.now = w.now.Add(time.Hour)
+	at := w.now.Add(time.Minute)
+	c := w.proposed(roster.Change{Suffix: "one.internal"})
+	w.now = w.now.Add(5 * time.Hour) // when the votes at hand were cast
+	w.log(c)
+	w.now = w.now.Add(time.Hour)
+	w.moveLaptop()
+	e := w.evidence(true)
+	e.History.Entries = e.History.Entries[:len(e.History.Entries)-1]
+	if _, err := access.During(e, access.Question{Target: "laptop"}, at, at); !errors.Is(err, access.ErrPastAGap) {
+		t.Errorf("the gap may have begun by then: %v", err)
+	}
+}
+
 func TestAHistoryThatResumesAfterAGapAnswersAsTheWholeOneDoes(t *testing.T) {
 	w := newWorld(t, 1, roster.LatestFormat)
 	w.now = w.now.Add(time.Hour)
