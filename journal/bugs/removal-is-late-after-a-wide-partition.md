@@ -38,3 +38,8 @@ The hub names its lowest budget within 5 s, and nearly all of this is outside an
 
 **Wrong guess:** that the repeats of orders on connections are the cause, since they are the largest part. Without them the loss stays high enough that a handshake takes 5 to 12 s.
 The one row that gained drops checks that the hub's gauge then counts as lost, and one draw of seed 707443 missed `recovery` with it. Without that part the gain was gone, so nothing shipped.
+
+## Pacing the orders by UDP
+
+A hub with a tight budget dropped its orders by UDP once they were half a second in debt, to leave the uplink to its connections. Three draws took 26, 21 and 22 s, where the same draws took 19, 21 and 21 s without it. So that did not ship.
+An order in the first TCP flight, before TLS, was not tried. It would change what a web server on a shared port is sent.
