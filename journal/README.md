@@ -112,6 +112,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [where-the-time-goes](where-the-time-goes.md) | How far is a run of 100,000 daemons from the limit, and why are the last devices last? The large runs' reports are in [runs](runs/). |
 | [work-for-each-caller](work-for-each-caller.md) | How does a hub's work stop growing with its callers, and a late hub get few copies of an order? |
 | [cost-of-a-removal](cost-of-a-removal.md) | Where do a laptop's and a gateway's milliseconds go for each removal among 100,000? |
+| [limits-of-size](limits-of-size.md) | What happens at each stated limit of size, and just past it? |
 | **Tunnels** | |
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [failing-closed](failing-closed.md) | How does nothing leave in the clear, whatever DHCP, other VPNs and firewalls do? |

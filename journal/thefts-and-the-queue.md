@@ -26,7 +26,7 @@ A group still costs its square. That takes hundreds of changes to one device, or
 
 ## Linear is not enough
 
-My first guess was that removing the square would do. It would not. One preview compares every device's plain addresses, which takes 35 to 60 ms here, so the prompt for 1,000 changes still takes 70 s.
+My first guess was that removing the square would do. It would not. One preview compares every device's plain addresses, which took 35 to 60 ms here, so the prompt for 1,000 changes took 70 s [until later](bugs/prompt-for-1000-changes-takes-a-minute.md).
 So each tool now deals with the removals before it looks at the rest.
 
 - **`approve --all`** asks about them and signs their orders, and then goes on. Running `approve ID` and then `approve --all` was the simpler design. But the admin who completes the order would then vote to pass the whole queue, and the others would need another round. So the first step casts no vote, and the second does not count as approving again.
