@@ -13,11 +13,12 @@ A starved gateway was stopped and continued by signals, ten times a second. Memo
 | a removal of 150,000 | refused after the prompt, and 36 s | now refused before the preview |
 | a theft while a removal of 110,000 waits | 0.9 s for an admin who has not signed that. Its proposer took 20 s in all, and 5.7 s behind 40,000, of which about 3 s came before the order left | [slow for its voters](bugs/theft-is-slow-to-sign-behind-a-huge-removal.md) |
 | 50,000 entries, 9,800 members | `remove`, `pending`, `log` and `devices` took under 0.3 s. The whole log as JSON took 6.5 s, `log verify` 22 s, and the history is 58 MB. A laptop started in 0.14 s and 44 MiB | works |
+| a theft while a complete removal of 90,000 waits for its entry | Its order left after 2.4 s on the clock, where it had taken 7 s | works |
 | 1,024 unsaved entries of one admin | A theft's command took 2 s for the others, and 7 s for that admin, of which 2.3 s was a search that is now quick. Past the limit its order is still signed, and other changes are refused with the next step | works |
 | 250 removals that wait for a dark voucher | Each costs a laptop 8 ms at first and 33 ms at the end, where a tester had seen 200 ms at 300. A command goes from 0.15 to 0.8 s. The profile is flat, since each step reads the queue once. 300 were logged 2 s after the vouchers' return | grows with the queue |
 | 200 running hubs, 5,000 members | An idle hub took 0.2% of a core. The last device barred a theft after 0.54 s, and after 0.21 s with a third of the hubs killed, when the others took 2.3% each. The hub that had served them all the log peaked at 373 MiB | works |
 | a gateway with a fiftieth of a core restarts among 100,000 | An order that was signed meanwhile was on its disk after 8.7 s on the clock | works |
-| a gateway with a twentieth of a core gets a removal of 90,000, and then a theft | The theft was on its disk after 2.5 s on the clock, where [it had not been stored at all](bugs/theft-behind-a-huge-removal-is-not-on-disk.md). It peaked at 256 MiB | see below |
+| a gateway with a twentieth of a core gets a removal of 90,000, and then a theft | The theft was on its disk after 2.5 s on the clock, where [it had not been stored at all](bugs/theft-behind-a-huge-removal-is-not-on-disk.md). It peaked at 256 MiB. In a run at a load average of 1,000 that took 37 s, with the gate closed from 7.5 s on. A sound laptop was silent for 32 s, where before it was until the replica was free | see below |
 
 ## What is left
 
