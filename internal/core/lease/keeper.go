@@ -201,6 +201,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 		return nil, err
 	}
 	k.unpackErrands()
+	k.heedOwnClock()
 	k.settle()
 	return k, nil
 }

@@ -11,18 +11,24 @@ import (
 type ownDate struct {
 	// ahead is this device's clock while that is trusted and later than the vouchers', and otherwise 0.
 	ahead origin
+	// kept is the same while a battery speaks for it. It is stored, since the stored date is the vouchers'.
+	kept origin
 	// next is the earliest time at which the machine is asked about its clock again.
 	next time.Duration
 }
 
 func (k *Keeper) heedOwnClock() {
 	c, wall := &k.calendar, k.wallClock()
+	if near(wall, c.own.ahead, leastStep) {
+		wall = c.own.ahead
+	}
 	switch {
-	case c.agreed == 0 || wall-c.agreed <= setSlack:
-		c.own.ahead = 0
-	case near(wall, c.own.ahead, leastStep):
+	case c.agreed == 0:
+	case wall-c.agreed <= setSlack:
+		c.own = ownDate{}
 	case k.outlastedVouchers(wall):
-		c.own.ahead = wall
+		c.unsaved = c.unsaved || c.own.kept != wall
+		c.own = ownDate{ahead: wall, kept: wall}
 	case k.now.Boot >= c.own.next:
 		if c.own = (ownDate{next: k.now.Boot + time.Second}); k.cfg.machineNow().Synchronised {
 			c.own.ahead = wall
@@ -32,9 +38,17 @@ func (k *Keeper) heedOwnClock() {
 
 // outlastedVouchers reports whether a battery has carried this clock on from an agreed date, and none keeps the vouchers'.
 func (k *Keeper) outlastedVouchers(wall origin) bool {
-	heard := k.timekeeper.sightings
-	kept := slices.ContainsFunc(heard, func(s sighting) bool { return s.clock.Wall != 0 })
-	return k.cfg.Machine.Battery && near(wall, k.calendar.expected, setSlack) && len(heard) > 0 && !kept
+	c, heard := &k.calendar, k.timekeeper.sightings
+	carried := near(wall, c.own.kept, setSlack) || len(heard) > 0 && near(wall, c.expected, setSlack)
+	return k.cfg.Machine.Battery && carried && !slices.ContainsFunc(heard, func(s sighting) bool { return s.clock.Wall != 0 })
+}
+
+// counted is the date that a battery is to count on from, beside the agreed one.
+func (c *calendar) counted() origin {
+	if c.agreed == 0 {
+		return c.expected
+	}
+	return c.own.kept
 }
 
 func near(a, b, slack origin) bool { return max(a-b, b-a) <= slack }

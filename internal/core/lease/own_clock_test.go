@@ -39,6 +39,18 @@ func TestADeviceEndsAccessByItsOwnClockIfSomethingSpeaksForThat(t *testing.T) {
 	}
 }
 
+func TestAnAccessThatADevicesOwnClockEndedStaysEndedThroughRestarts(t *testing.T) {
+	t.Parallel()
+	w, laptop := slowVouchers(t, func(*device) {})
+	for i, again := range []func(){laptop.restart, laptop.boot, laptop.restart} {
+		again()
+		atOnce := laptop.refusesLocum()
+		if w.Run(time.Minute); !atOnce || !laptop.refusesLocum() {
+			t.Fatalf("after start %d the laptop refuses the locum at once: %t, and later: %t", i, atOnce, laptop.refusesLocum())
+		}
+	}
+}
+
 func TestAnAccessThatADevicesOwnClockEndedReturnsOnceThatIsSetBack(t *testing.T) {
 	t.Parallel()
 	w, laptop := slowVouchers(t, func(*device) {})

@@ -94,6 +94,9 @@ func (k *Keeper) restore() error {
 		k.calendar.expected = originOf(date.date(r.Boot+elapsed), k.now.Boot)
 		k.calendar.doubt = origin(max(elapsed-k.now.Boot, 0).Milliseconds()) // only this machine's clock tells how long it was off
 	}
+	if stored, _ := k.loadResumed(); counted && r.Agreed != 0 && stored.Wall == r.Wall { // restoreResumed reports damage
+		k.calendar.own.kept = originOf(stored.Expected.date(r.Boot+elapsed), k.now.Boot)
+	}
 	if counted && elapsed < r.Left {
 		k.holder.end, k.calendar.agreed = k.now.Boot+r.Left-elapsed, k.calendar.expected
 	}
@@ -138,7 +141,7 @@ func (k *Keeper) stepRecord() time.Duration {
 			Errands: k.packErrands(),
 			Record:  wire.Encode(stored),
 			Marks:   wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
-			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed, k.calendar.expected, stored.Wall}),
+			Resumed: wire.Encode(storedResumed{resumedVersion, k.calendar.resumed, k.calendar.counted(), stored.Wall}),
 			Past:    wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
 		})
 	}

@@ -16,7 +16,7 @@ const leastStep = origin(time.Second / time.Millisecond)
 type storedResumed struct {
 	Version int    `cbor:"1,keyasint"`
 	Clock   origin `cbor:"2,keyasint,omitempty"`
-	// Expected is the calendar's while it has no agreed date, and Wall is that of the record which it belongs to.
+	// Expected is calendar.counted, and Wall is that of the record which it belongs to.
 	Expected origin `cbor:"3,keyasint,omitempty"`
 	Wall     int64  `cbor:"4,keyasint,omitempty"`
 }

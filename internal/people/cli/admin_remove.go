@@ -63,6 +63,9 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		if err != nil {
 			return err
 		}
+		if len(args) > 0 {
+			s.undone = s.checkNamesakes(ctx, args, keys)
+		}
 		left, done := s.skipRemoved(args, keys)
 		if len(left) == 0 {
 			if err := s.confirmRemoved(ctx, done); err != nil {
@@ -74,8 +77,6 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		err = s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
 		if len(args) == 0 {
 			s.undone = errors.Join(s.undone, s.checkLeft(ctx, tidyOwner(owner), left))
-		} else {
-			s.undone = s.checkNamesakes(ctx, args, left)
 		}
 		if err != nil {
 			return err
