@@ -256,3 +256,32 @@ func TestAGatewayPassesOnTheStepsThatAnOrderNeeds(t *testing.T) {
 	}
 	m.await("the site bars the key", time.Second, every(func(d *device) bool { return d.view.IsBarred(stolen[0]) }, site...))
 }
+
+// Until its checkpoint is whole, the gateway holds the new admins' entries only in memory, and puts them in no file.
+func TestKnownIssueABarByUnheardOfAdminsIsInNoFileAndIsNotPassedOnAfterARestart(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	gw, byFile, byLink := m.start(gateway(1)), m.start(laptop(1, 1)), m.start(laptop(3, 1))
+	hub := m.start(gateway(2))
+	m.tamper = func(from, to *device, body []byte) []byte {
+		if from == hub || to == hub {
+			return nil
+		}
+		return body
+	}
+	m.replaceAdmins(hub)
+	stolen := m.org.Key(laptop(2, 1))
+	m.decide(hub, []wire.Key{stolen})
+	gw.take(chain.Bundle{Checkpoint: hub.Ledger().StepsToAdmins(1)})
+	if err := gw.hear(hub.key, hub.urgent[len(hub.urgent)-1].Body); err != nil || !gw.view.IsBarred(stolen) {
+		t.Fatalf("the gateway has not barred the key: %v", err)
+	}
+	if _, _ = byFile.try(gw.Ledger().Export(false)); byFile.view.IsBarred(stolen) { // the rest of the file is a repeat
+		t.Error("the known issue is gone: a file brings the bar")
+	}
+	gw.sync()
+	gw.crash()
+	gw.boot()
+	if m.link(byLink, gw); m.run(time.Minute, func() bool { return byLink.view.IsBarred(stolen) }) {
+		t.Error("the known issue is gone: a restarted gateway passes the bar on")
+	}
+}
