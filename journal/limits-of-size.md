@@ -11,9 +11,8 @@ A starved gateway was stopped and continued by signals, ten times a second. Memo
 | one member more | refused in 0.8 s: "more than 200000 members" | clear |
 | a removal of 110,000 of them | The proposer took 28 s, and the next admin 21 s and 554 MiB. The hub peaked at 462 MiB, and a gateway whose limit was 384 MiB at 411. It was in force, and [never logged](bugs/largest-removal-is-never-logged.md). It [ended a `watch`](bugs/watch-ends-at-a-huge-removal.md) | both mended |
 | a removal of 150,000 | refused after the prompt, and 36 s | now refused before the preview |
-| a theft while a removal of 110,000 waits | 0.9 s for an admin who has not signed that. Its proposer took 20 s in all, and 5.7 s behind 40,000, of which about 3 s came before the order left | [slow for its voters](bugs/theft-is-slow-to-sign-behind-a-huge-removal.md) |
+| a theft while a removal of 110,000 waits | 0.9 s for an admin who has not signed that. Its proposer took 20 s, and any admin 12 to 14 s once it was complete | [slow for those](bugs/theft-is-slow-to-sign-behind-a-huge-removal.md) |
 | 50,000 entries, 9,800 members | `remove`, `pending`, `log` and `devices` took under 0.3 s. The whole log as JSON took 6.5 s, `log verify` 22 s, and the history is 58 MB. A laptop started in 0.14 s and 44 MiB | works |
-| a theft while a complete removal of 90,000 waits for its entry | Its order left after 2.4 s on the clock, where it had taken 7 s | works |
 | 1,024 unsaved entries of one admin | A theft's command took 2 s for the others, and 7 s for that admin, of which 2.3 s was a search that is now quick. Past the limit its order is still signed, and other changes are refused with the next step | works |
 | 250 removals that wait for a dark voucher | Each costs a laptop 8 ms at first and 33 ms at the end, where a tester had seen 200 ms at 300. A command goes from 0.15 to 0.8 s. The profile is flat, since each step reads the queue once. 300 were logged 2 s after the vouchers' return | grows with the queue |
 | 200 running hubs, 5,000 members | An idle hub took 0.2% of a core. The last device barred a theft after 0.54 s, and after 0.21 s with a third of the hubs killed, when the others took 2.3% each. The hub that had served them all the log peaked at 373 MiB | works |

@@ -16,8 +16,6 @@ const hugeRemoval = 10_000
 // The tool then signs as it would at a device that has not heard of that proposal, which is always safe.
 type Aside struct {
 	orders []chain.Order
-	// complete means that some of those are from a certificate.
-	complete bool
 	// entries propose it, or rest on one that does.
 	entries []chain.Record
 }
@@ -25,11 +23,7 @@ type Aside struct {
 // SetAside returns a snapshot without the huge removals that wait. The Aside is nil if it has left nothing out.
 func SetAside(b chain.Bundle) (chain.Bundle, *Aside) {
 	huge := func(o chain.Order) bool { return len(o.Keys) > hugeRemoval }
-	certifiesHuge := func(c chain.RemovalCertificate) bool { return slices.ContainsFunc(c, huge) }
 	a := &Aside{orders: lists.Filter(b.Orders, huge)}
-	for _, c := range lists.Filter(b.Removals, certifiesHuge) {
-		a.orders, a.complete = append(a.orders, c...), true
-	}
 	if len(a.orders) == 0 || len(b.Seals)+len(b.Locks) > 0 {
 		return b, nil
 	}
@@ -50,15 +44,14 @@ func SetAside(b chain.Bundle) (chain.Bundle, *Aside) {
 		}
 	}
 	rest.Orders = slices.DeleteFunc(slices.Clone(b.Orders), huge)
-	rest.Removals = slices.DeleteFunc(slices.Clone(b.Removals), certifiesHuge)
 	rest.Votes = lists.Filter(b.Votes, func(v chain.Vote) bool { return !gone[v.Entry] })
 	rest.Tallies = lists.Filter(b.Tallies, func(t chain.Tally) bool { return !gone[t.Change] })
 	return rest, a
 }
 
-// Concerns reports whether an admin needs the whole ledger for any vote: because it has signed what is aside, or a quorum may have.
+// Concerns reports whether an admin needs the whole ledger all the same: because it has signed what is aside, or a quorum may have.
 func (a *Aside) Concerns(admin wire.Key, authority *roster.Authority) bool {
-	return a.complete || slices.ContainsFunc(a.orders, func(o chain.Order) bool { return o.SignedBy(admin) || len(o.Sigs) >= authority.K }) ||
+	return slices.ContainsFunc(a.orders, func(o chain.Order) bool { return o.SignedBy(admin) || len(o.Sigs) >= authority.K }) ||
 		slices.ContainsFunc(a.entries, func(r chain.Record) bool {
 			return len(r.Votes) >= authority.K || slices.ContainsFunc(r.Votes, func(v chain.Vote) bool { return v.Admin == admin })
 		})

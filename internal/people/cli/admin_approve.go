@@ -135,11 +135,6 @@ rest. The id of a report signs the removal that it asks for. --all covers no rep
 		if err != nil {
 			return err
 		}
-		if begun, err := s.orderFirst(ctx, items...); err != nil {
-			return err
-		} else if begun != nil {
-			return s.voteFor(ctx, begun)
-		}
 		if others := slices.DeleteFunc(slices.Clone(items), signer.Item.AddsByCode); len(others) < len(items) && slices.ContainsFunc(others, removes) {
 			if err := cmp.Or(s.approve(ctx, decision{approve: others}, false, 0), s.refresh(ctx)); err != nil { // a removal must not wait for the hubs
 				return err

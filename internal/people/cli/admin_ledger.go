@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -61,8 +60,6 @@ type verifiedSnapshot struct {
 	// hurried is set by a command that may be about a theft. aside is then what the ledger lacks, if anything.
 	hurried bool
 	aside   *signer.Aside
-	// concerned means that the admin may sign an order without that, but no vote. voting means that the command has come to its votes.
-	concerned, voting bool
 }
 
 // hurry is the PreRun of such a command. Some flags concern all that waits.
@@ -100,37 +97,6 @@ func (s *sitting) readFor(ctx context.Context, changes ...roster.Change) error {
 	return s.readWhole(ctx)
 }
 
-// orderFirst signs and sends the orders of some removals, and then reads everything, if the votes cannot do without what is aside.
-// It returns the ids that it has approved.
-func (s *sitting) orderFirst(ctx context.Context, items ...signer.Item) (begun []wire.Hash, err error) {
-	if !s.verified.concerned {
-		s.verified.voting = true
-		return nil, nil
-	}
-	if len(items) > 0 && !s.delegated() {
-		s.notef("A large removal waits, so the order goes first, and the vote follows.")
-		if err := s.decide(ctx, decision{approve: items, ordersOnly: true}); err != nil {
-			return nil, err
-		}
-		begun = lists.Map(items, signer.Item.Hash)
-	}
-	return begun, s.readWhole(ctx)
-}
-
-// voteFor is the second half of a command that has begun with orderFirst.
-func (s *sitting) voteFor(ctx context.Context, begun []wire.Hash) error {
-	items := func() []signer.Item {
-		return lists.Filter(s.view.Survey().Waiting, func(item signer.Item) bool { return slices.Contains(begun, item.Hash()) })
-	}
-	if err := s.decide(ctx, decision{approve: items(), begun: begun}); err != nil {
-		return fmt.Errorf("the removal is signed, but as for its place in the log: %w", err)
-	}
-	for _, item := range items() {
-		s.notef("%s: %s", item.ID, signatures(item))
-	}
-	return nil
-}
-
 func (s *sitting) verify(snapshot []byte) error {
 	b, err := chain.DecodeSnapshot(snapshot)
 	if err != nil {
@@ -141,13 +107,12 @@ func (s *sitting) verify(snapshot []byte) error {
 		b, aside = signer.SetAside(b)
 	}
 	l, batches, err := signer.Verify(b, s.key.Verified)
-	concerned := aside != nil && err == nil && aside.Concerns(s.key.Public(), l.Roster().Authority())
-	if s.key.Verified = batches; aside != nil && err != nil || concerned && s.verified.voting {
+	if s.key.Verified = batches; aside != nil && (err != nil || aside.Concerns(s.key.Public(), l.Roster().Authority())) {
 		s.verified.hurried = false
 		return s.verify(snapshot)
 	}
 	if err == nil {
-		s.verified = verifiedSnapshot{snapshot, l, b.Accepted(), s.verified.hurried, aside, concerned, s.verified.voting}
+		s.verified = verifiedSnapshot{snapshot, l, b.Accepted(), s.verified.hurried, aside}
 	}
 	return err
 }

@@ -127,14 +127,7 @@ func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
 			return err
 		}
 	}
-	begun, err := s.orderFirst(ctx, item)
-	if err != nil {
-		return err
-	} else if begun == nil {
-		return s.publish(ctx, item)
-	}
-	s.printf("%s", item.ID)
-	return s.voteFor(ctx, begun)
+	return s.publish(ctx, item)
 }
 
 // trackRemoved stands in for the signing of a removal that the log holds already.
