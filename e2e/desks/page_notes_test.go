@@ -105,7 +105,7 @@ func TestThePageFitsASmallPhone(t *testing.T) {
 		t.Helper()
 		d.Wait(what, 5*time.Second, func() bool { return browser.Read(p.Tab, chromedp.Evaluate[bool](condition)) })
 	}
-	p.See("Wolfeschlegelstein")
+	p.See("Remove clinic3-2", "Wolfeschlegelstein") // the edit's card shows the owner too
 	holds("the owner wraps", fmt.Sprint("document.documentElement.scrollWidth <= ", width))
 
 	holds("the button has the focus", `(document.querySelector(".cards button").focus(), document.activeElement.matches("button"))`)
