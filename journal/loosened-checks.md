@@ -93,3 +93,21 @@ Another independent reviewer (a model) read the changes from 0a06a1e5 to d590ef9
 | The audit's planted short export is the last one, since the second can come before any new entry | Sound |
 | The tests of recovered records | Stricter |
 | Two fixed bugs' scripts, of a revoked helpdesk and of an older backup, gave way to unit tests | No test in CI plays either whole story |
+
+## Since release 9ee9c0cb
+
+A third independent reviewer (a model) read each test and checker that lost a line from 2ade28cb to 52a29421, and the earlier changes in the first four rows.
+
+| what changed | verdict |
+|---|---|
+| `showsAsUntraced`, and the excuses of `in-order` in `twice.go` | Each follows a stated limit. The first applies only in storms with restores, and the second only after a double signature |
+| The histories of `access` allow more `uncertain` answers | Only for a ban that is not in the log, or a gateway's LAN address. Those answers are now required too |
+| The audit's `agree` lets a mute device end on an earlier entry, and the planted short export begins later | Sound. The entry must be the log's and the device's last, and its members and lease are still checked |
+| Tests of the guards add a rule, stop a removed gateway, or pass `--release` or `--hub-dns` | They follow stricter defaults, which have their own tests |
+| A decided change needs the votes of four more agents, not three | The proposer now gives [a notice](notices.md), which counts in no quorum |
+| A long order leaves all its bars unsaved, not one | The file of bars now keeps its room for a theft. The restart must still distrust its disk |
+| `in-order` and `never-lost` excuse a voter's false `--never-saved` | Only in the new storms that guess. The limits name the late entry, and the lost disk |
+| The simulator lets a log stay stopped if recovered records leave too few for a reseat | **Weaker.** It follows the protocol's rule, but counts every recovered admin who is present, and the rule counts only those whose votes bear the mark |
+| After a restore, the simulated admins also remove destroyed devices | **An easier workload.** A roll call cannot end otherwise, as the limits say |
+| The test of replacing both machines of a pair gave way to two unit tests | **Weaker.** No test in CI plays the whole story. The old test, run twice, kept its connection both times |
+| The scripts of fixed bugs gave way to smaller tests, and the seed that took five commands now passes | No test shows that a landing can still take five |
