@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P62 (faults elsewhere do not disturb a LAN's tunnels), P36 (a dark clinic keeps its tunnels).
+"""A dark clinic must keep its tunnels.
 
 What happens: two members with `--listen :41900` are on the two routed LANs of one gateway. Their tunnel is relayed by a hub on the internet, and dies with the uplink.
 At 9ee9c0cb it is direct, and goes on. The control uses the default port.
