@@ -247,3 +247,21 @@ Of some 340 scripts of older bugs, only 35 were run, and they held.
 - A hub's allowance of checks, and its 2,048 places for TCP. Both need hundreds of live callers.
 - Senders of 66a9f5b0 at a hub that rations, and a liar that runs that release or lies only about codes.
 - LDAP, a real browser, and a restored agent's own files.
+
+## The scripts of release 9ee9c0cb's bugs
+
+Models that tested that release left 109 scripts, and there are 364 for older bugs. All ran on commit 52a29421, beside other work, at load averages of up to 1,000.
+Of the 109, 104 held. Five of the older ones failed, or could not set up, and held once they had processors to themselves. These are the rest:
+
+| script | outcome |
+|---|---|
+| going back after a rejected switch, the dismissed report at an upgrade, and the upload on a path that turns lossy | They still show their bugs, which the README lists |
+| a thaw reorders a saved chain | No set-up: a recovered key no longer signs twice in that way. It holds when the spare key signs with the released tool |
+| a replacement brings back a public subnet | No set-up: it expects `route remove` to release. It holds with `--release` |
+| returning agents serve a revoked helpdesk | No set-up: it takes a request that `pending` lists for decided, and `pending` now lists open ones. It holds when it looks at the members instead |
+
+One of the five was a leak: a mesh name reached the LAN's resolver seven seconds after the daemon had stopped, at a load near 1,000. It was not traced, and two more runs held.
+
+An independent tester (a model) also looked into two failures of an earlier load. In one, three devices ended five entries behind, because the load had killed every hub and their site had a hard NAT.
+In the other, a laptop that was cut off did not say so. That did not recur in two long runs and about 30 outages.
+That load's checker excuses too much: any order from before `admin close --force`, the quorum of a seating or a closing, and approvals that failed or were withdrawn. It also never limits bandwidth, and three late removals hid behind that.
