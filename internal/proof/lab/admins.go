@@ -34,7 +34,7 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 		if err := wait.Until(ctx, began.Add(approval.After)); err != nil {
 			return err
 		}
-		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args, Stdin: l.loggedList(s.Logged)})
+		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args, Stdin: strings.Join(l.Plan.LoggedIn(s), "\n")})
 		if err := r.Err(); err != nil {
 			return err
 		}
@@ -44,16 +44,6 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 		}
 	}
 	return nil
-}
-
-// loggedList names the first members that are only in the log, one on each line.
-func (l *Lab) loggedList(count int) string {
-	var list strings.Builder
-	for i := range count {
-		name, _ := l.Plan.LoggedMember(i)
-		fmt.Fprintln(&list, name)
-	}
-	return list.String()
 }
 
 // withIDs replaces each reference to an earlier change with its id, once that has been printed.

@@ -32,5 +32,14 @@ func (p *Plan) LoggedMember(i int) (name string, site *Site) {
 	return fmt.Sprint(site.Name, loggedMark, i/len(p.Sites)+1), site
 }
 
+// LoggedIn names the members of a step's removal that are only in the log.
+func (p *Plan) LoggedIn(s Step) []string {
+	names := make([]string, s.Logged)
+	for i := range names {
+		names[i], _ = p.LoggedMember(s.FirstLogged + i)
+	}
+	return names
+}
+
 // IsLogged reports whether a name is of a member that is only in the log.
 func IsLogged(name string) bool { return strings.Contains(name, loggedMark) }

@@ -26,6 +26,8 @@ type Plan struct {
 	index   map[string]int
 	desks   []string
 	removed map[string]bool
+	// logged counts the members that are only in the log, and that a step removes.
+	logged int
 	// labels holds those of the steps that propose a change.
 	labels map[string]bool
 	random *rand.Rand

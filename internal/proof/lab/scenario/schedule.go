@@ -90,9 +90,6 @@ func (p *Plan) resolve(s Step, excluded func(string) bool) (Step, error) {
 	if err != nil {
 		return s, err
 	}
-	if s.Logged > p.History.Members {
-		return s, fmt.Errorf("'logged' is more than the history's %d members", p.History.Members)
-	}
 	if len(s.On) == 0 && s.Do == Sample {
 		s.On = Selector{All}
 	}
@@ -159,6 +156,10 @@ func (p *Plan) addResolved(s Step) error {
 	if len(p.Steps) >= MaxSteps {
 		return fmt.Errorf("a scenario has at most %d steps", MaxSteps)
 	}
+	if s.Logged > p.History.Members-p.logged {
+		return fmt.Errorf("'logged' adds up to more than the history's %d members", p.History.Members)
+	}
+	s.FirstLogged, p.logged = p.logged, p.logged+s.Logged
 	if s.Do == Remove {
 		for _, name := range s.On {
 			p.removed[name] = true

@@ -118,8 +118,10 @@ type Step struct {
 	// Stolen makes a removal's devices stolen ones from StolenFor before it,
 	// until StolenFor after its last approval.
 	Stolen bool `yaml:"stolen"`
-	// Logged adds to a removal the first so many of the members that are only in the log.
-	Logged int `yaml:"logged"`
+	// Logged adds to a removal so many of the members that are only in the log.
+	// FirstLogged, which a plan sets, skips those that the steps above it take.
+	Logged      int `yaml:"logged"`
+	FirstLogged int `yaml:"-"`
 	// Within is the limit on this removal's cut-off.
 	Within time.Duration `yaml:"within"`
 

@@ -32,11 +32,7 @@ func removals(plan *scenario.Plan) []scenario.Step {
 // sign makes each removal the next entry of the log.
 func sign(plan *scenario.Plan, org *chaintest.Org) (signed []board.Removal) {
 	for _, s := range removals(plan) {
-		names := slices.Clone(s.On)
-		for i := range s.Logged {
-			name, _ := plan.LoggedMember(i)
-			names = append(names, name)
-		}
+		names := slices.Concat(s.On, plan.LoggedIn(s))
 		keys := lists.Filter(lists.Map(names, org.Key), func(key wire.Key) bool { _, member := org.Head.Roster.Member(key); return member })
 		entry := chaintest.Child(org.Head, org.Change(roster.Change{Remove: lists.SortedSet(keys)}))
 		_, at := deciding(plan, s)
