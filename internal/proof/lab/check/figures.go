@@ -64,8 +64,9 @@ type Removal struct {
 	// What lies between them is loss, queues and detours, and the rest of Time is LANs and processors.
 	Light   time.Duration `json:"light,omitzero"`
 	Crossed time.Duration `json:"crossed,omitzero"`
-	// Entry is when the last connected device accepted the removal's entry.
-	Entry time.Duration `json:"entry,omitzero"`
+	// Entry is when the last connected device accepted the removal's entry, and Unlogged are the last few to do so.
+	Entry    time.Duration `json:"entry,omitzero"`
+	Unlogged []Straggler   `json:"unlogged,omitzero"`
 	// Troubles names the faults that were in force, and Ways counts the devices by how the order came to them.
 	Troubles string         `json:"troubles,omitzero"`
 	Ways     map[string]int `json:"ways,omitzero"`
@@ -199,7 +200,12 @@ func (w *world) removal(c *change, phases Phases) []Removal {
 			r.Rough = r.Rough || lossy(d, thief, start)
 		}
 	}
-	r.Stragglers = w.stragglers(all, thief, origin, start)
+	r.Stragglers, r.Unlogged = w.stragglers(all, thief, origin, start), lastOf(r.Unlogged)
+	for i, s := range r.Unlogged {
+		d := w.byName[s.Device]
+		r.Unlogged[i].Doing = slices.Concat([]string{"for the entry"}, w.condition(d, origin, start), w.siteTroubles(d, start))
+		r.Unlogged[i].Why = w.why(d, period{start, start.Add(s.Time)})[:1]
+	}
 	return []Removal{r}
 }
 

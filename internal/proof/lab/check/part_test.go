@@ -91,10 +91,10 @@ func essence(r Report) []string {
 	}
 	for _, x := range r.Removals {
 		var last []time.Duration
-		for _, s := range x.Stragglers {
+		for _, s := range slices.Concat(x.Stragglers, x.Unlogged) {
 			last = append(last, s.Time)
 		}
-		x.Last, x.Stragglers = "", nil
+		x.Last, x.Stragglers, x.Unlogged = "", nil, nil
 		note("removal", x, last)
 	}
 	for _, a := range r.Faults {

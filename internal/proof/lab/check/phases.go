@@ -123,7 +123,7 @@ func longestOf(all []Worst) []Worst {
 func (f Figures) SlowestFirst() (names []string) {
 	var all []Straggler
 	for _, r := range f.Removals {
-		all = append(all, r.Stragglers...)
+		all = append(append(all, r.Stragglers...), r.Unlogged[:min(len(r.Unlogged), 1)]...)
 	}
 	for _, s := range f.Silences[:min(len(f.Silences), 2)] {
 		all = append(all, Straggler{Device: s.Device, Time: s.Time}, Straggler{Device: s.Peer, Time: s.Time})
@@ -163,7 +163,7 @@ func (r Report) Breakdown() string {
 			}
 			row("removal of "+x.Device, "at %.3fs, %s: %s; light is at most %s; entry last %s", x.At.Seconds(), cmp.Or(x.Troubles, "calm"), histogramOf(x.Each), brief(x.Light), brief(x.Entry))
 			row("  came", "%s", strings.Join(ways, ", "))
-			writeStragglers(row, x.Stragglers)
+			writeStragglers(row, slices.Concat(x.Stragglers, x.Unlogged))
 		}
 	})
 }

@@ -59,7 +59,7 @@ func TestBreakdownFollowsAnOrderBack(t *testing.T) {
 	for phase, wants := range map[string][]string{
 		"calm": {
 			"last 500 ms, of 1; up to 90%: computing 5.0 ms, waiting for a core 303 ms, wire 60 ms, at the desk 2.0 ms, other waiting 130 ms",
-			"entry last 700 ms", "1 by datagram from a gateway", "which was up to 97% busy", "burst of loss from 90 ms for 100 ms",
+			"entry last 700 ms", "700 ms: for the entry, non-voucher", "1 by datagram from a gateway", "which was up to 97% busy", "burst of loss from 90 ms for 100 ms",
 			"b-gateway barred at 100 ms by datagram (wire 60 ms, unread 3.0 ms, gate 1.0 ms) from a-1",
 		},
 		"faults": {"1 struck (a-2)", "faults: the same, with cores to spare", "last 100 ms, of 7;"},

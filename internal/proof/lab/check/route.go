@@ -126,5 +126,5 @@ func (w *world) trace(r *Removal, c *change, d *device, connected period, took, 
 		connected.to = min(connected.to, e.At)
 	}
 	phases.at(entry, d).note(connected.length(), 0, Shares{})
-	r.Entry = max(r.Entry, connected.length())
+	r.Entry, r.Unlogged = max(r.Entry, connected.length()), append(r.Unlogged, Straggler{Device: d.Name, Time: connected.length()})
 }
