@@ -114,9 +114,9 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bundle) error {
 	bar, _ := d.fastPath.Take(b, replica.Hot) // the replica names any refusal
 	bar.From = d.id.Key().Public()
-	d.proclaim(bar, (*links.Mesh).Spread)
+	events := d.proclaim(bar, (*links.Mesh).Spread)
 	if !d.metered(func(r *replica.Replica, now clock.Time) {
-		d.owed.log = append(d.owed.log, bar.Events...)
+		d.owed.log = append(d.owed.log, events...)
 		r.ImportPiece(now, in, b, bar)
 	}) {
 		return api.ErrNotRunning
