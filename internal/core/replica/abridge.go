@@ -111,10 +111,8 @@ func abridgeIf(b chain.Bundle, held func(list wire.Hash) bool) chain.Bundle {
 type keyLists map[wire.Hash]keyList
 
 type keyList struct {
-	keys         []wire.Key
-	since, until time.Duration
-	// spread is set once the links have had time to bring it to every device.
-	spread bool
+	keys  []wire.Key
+	until time.Duration
 }
 
 // expand undoes abridge, and names a list for whose lack it has left something out, if any.
@@ -152,13 +150,9 @@ func (r *Replica) reviewLists() {
 		}
 	}
 	for id, keys := range r.holdings().lists {
-		since := r.now.Boot
-		if held, is := r.lists[id]; is {
-			since = held.since
-		}
-		next[id] = keyList{keys, since, r.now.Boot + listLinger, r.now.Boot >= since+linksStart}
+		next[id] = keyList{keys, r.now.Boot + listLinger}
 	}
-	if !maps.EqualFunc(next, r.lists, func(a, b keyList) bool { return a.spread == b.spread }) {
+	if !maps.EqualFunc(next, r.lists, func(_, _ keyList) bool { return true }) {
 		r.republish()
 	}
 	r.lists = next

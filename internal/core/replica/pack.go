@@ -171,11 +171,11 @@ func (r *Replica) formFor(l *link, m *outgoing) []byte {
 	return form
 }
 
-// briefOf returns an urgent message packed for datagrams, or nil if that would not help. A long list that has had time to spread is only named.
-func briefOf(b chain.Bundle, members *roster.Roster, held keyLists) []byte {
+// briefOf returns an urgent message packed for datagrams, or nil if that would not help.
+// It does not count on the list having come with an earlier signature, since light devices and those that were away lack that.
+func briefOf(b chain.Bundle, members *roster.Roster, _ keyLists) []byte {
 	tooMany := func(o chain.Order) bool { return len(o.Keys) > maxBrief/2 }
-	spread := func(o chain.Order) bool { return isLong(o) && held[listID(o.Keys)].spread }
-	if !removesMany(&b) || anyOrder(b, tooMany) || anyOrder(b, spread) {
+	if !removesMany(&b) || anyOrder(b, tooMany) {
 		return nil
 	}
 	if brief := packed(Frame(KindUrgent, b.EncodeUrgent()), dictionary(members, nil)); len(brief) <= maxBrief {

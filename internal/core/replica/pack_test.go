@@ -86,15 +86,17 @@ func TestOneDatagramBarsThreeHundredKeysThatADeviceHasNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestAListThatHasSpreadIsOnlyNamed(t *testing.T) {
+// A light device is sent no early signature, and nor is one that is away.
+func TestAListGoesWithItsOrderHoweverLongAgoItWasProposed(t *testing.T) {
 	m := newMesh(t, 3, 301)
-	desk := m.start(laptop(1, 1))
+	desk, d := m.start(laptop(1, 1)), m.start(laptop(2, 1))
 	keys, _ := m.leavers(3, 301)
 	desk.take(m.org.VoteAndOrder(chaintest.Child(m.org.Head, m.org.Change(roster.Change{Remove: keys})), m.org.Admins[0]))
 	m.run(time.Minute, nil)
 	desk.take(m.org.Removal(keys, m.org.Admins[:5]...))
-	if sent := desk.urgent[len(desk.urgent)-1]; len(sent.Bars) != len(keys) || sent.Brief != nil {
-		t.Errorf("an order against %d keys is packed in %d bytes", len(sent.Bars), len(sent.Brief))
+	sent := desk.urgent[len(desk.urgent)-1]
+	if bar, _ := m.fastPathOf(d).Receive(d.time(), desk.key, sent.Brief, replica.Hot); !slices.Equal(bar.Keys, keys) {
+		t.Errorf("a datagram of %d bytes bars %d keys", len(sent.Brief), len(bar.Keys))
 	}
 }
 

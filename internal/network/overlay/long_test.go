@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"bytes"
 	"maps"
 	"testing"
 	"time"
@@ -11,8 +12,10 @@ import (
 )
 
 // signMany makes an order whose list no other device has, so that none can obey it.
-func (d *device) signMany() {
-	o, v, old := Order{Body: []byte("a long list"), From: d.key}, *d.v, d.v.Barred
+func (d *device) signMany() { d.signManyWith(nil) }
+
+func (d *device) signManyWith(brief []byte) {
+	o, v, old := Order{Body: []byte("a long list"), Brief: brief, From: d.key}, *d.v, d.v.Barred
 	d.v, v.Barred = &v, map[wire.Key]struct{}{}
 	maps.Insert(v.Barred, maps.All(old))
 	for i := range 2 * orders.ManyKeys {
@@ -42,5 +45,27 @@ func TestAnOrderAgainstManyIsSeldomRepeated(t *testing.T) {
 	}
 	if offers < 2 || offers > 7 {
 		t.Errorf("the order was sent %d times", offers)
+	}
+}
+
+// No link is bringing such a list, so a lost copy would otherwise cost seconds.
+func TestAListThatFitsDatagramsIsRepairedAtEachCheck(t *testing.T) {
+	w := settled(t, 1, 1, 1)
+	hub, gateway := w.sites[0][0], w.sites[1][0]
+	brief, offers := []byte("a packed list"), 0
+	w.drops = func(_, to *device, s Send) bool {
+		if to == gateway && bytes.Equal(s.Message.Order, brief) {
+			offers++
+		}
+		return s.Message.Kind == Offer
+	}
+	ask := Message{Kind: Ask, Flags: Source, Digest: gateway.held.Digest()}
+	hub.signManyWith(brief)
+	for check := range timing.FirstPass / timing.Round {
+		offers = 0
+		hub.do(func(now time.Duration) { hub.Receive(now, gateway.key, ask) })
+		if w.pass(timing.Round); offers == 0 {
+			t.Errorf("check %d drew no copy", check)
+		}
 	}
 }

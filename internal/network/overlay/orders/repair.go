@@ -165,7 +165,7 @@ func (r *Repairer) besideList(state *repair, theirs datagram.Digest, orders []*o
 		return orders
 	}
 	exact := r.held.lackOf(theirs).exact
-	return lists.Filter(orders, func(o *order) bool { return !o.long && (exact || r.held.isFresh(o)) })
+	return lists.Filter(orders, func(o *order) bool { return !o.awaitsLink() && (exact || r.held.isFresh(o)) })
 }
 
 func (r *Repairer) send(to wire.Key, orders []*order, most int) {
