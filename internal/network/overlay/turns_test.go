@@ -134,10 +134,15 @@ func TestAnOrderThatNoHubHoldsIsTradedToOneThatIsAhead(t *testing.T) {
 	}
 }
 
-// bySatellite gives the last roamer a round trip of 650 ms, and has the hubs learn that from an order.
+// bySatellite moves the last roamer to a line with a round trip of 650 ms, and has the hubs learn that from an order.
 func bySatellite(w *world) *device {
 	far := w.devices[len(w.devices)-1]
 	w.queues = map[*device]time.Duration{far: 550 * time.Millisecond}
+	far.do(func(now time.Duration) {
+		moved := far.ev.Around
+		moved.Moves++
+		far.Survey(now, moved)
+	})
 	w.pass(settling)
 	w.devices[0].sign()
 	w.pass(settling)
@@ -186,5 +191,47 @@ func TestALargeOrderLeavesAHubNoFasterThanAnOrdinaryOne(t *testing.T) {
 	w.pass(timing.Turn + timing.Grain)
 	if most := slices.Max(slices.Collect(maps.Values(bytesAt))); most > 1000*len(all) || len(reached) < len(all) {
 		t.Errorf("%d bytes left at once, and %d devices have had a copy", most, len(reached))
+	}
+}
+
+func TestAFarCallerWaitsForNoTurn(t *testing.T) {
+	w, _ := roamers(t, 4, 1)
+	far := bySatellite(w)
+	hubs := far.place.Far
+	for _, hub := range hubs[:len(hubs)-1] {
+		w.byKey[hub.Key].lying = true
+	}
+	w.wantBarred(w.byKey[hubs[len(hubs)-1].Key].sign(), rtt/2+timing.Grain, far)
+}
+
+// burst returns how many copies of a new order a hub sends to some callers at once.
+func burst(hub *device, callers []*device) (copies int) {
+	hub.w.After(0, func() { hub.sign() })
+	return hub.w.count(timing.Grain, func(from, to *device, s Send) bool {
+		return from == hub && s.Message.Kind == Offer && slices.Contains(callers, to)
+	})
+}
+
+func TestFullQueuesMakeNoCallerFar(t *testing.T) {
+	w, all := roamers(t, 4, 100)
+	calm := burst(w.devices[0], all)
+	w.pass(settling)
+	w.queues = map[*device]time.Duration{}
+	for _, hub := range w.devices[:4] {
+		w.queues[hub] = 500 * time.Millisecond
+	}
+	w.pass(3 * settling)
+	if queued := burst(w.devices[0], all); queued > calm+len(all)/10 {
+		t.Errorf("%d copies left at once, where %d had in calm", queued, calm)
+	}
+}
+
+func TestCallersThatAllSayThatTheyAreFarAddLittleToABurst(t *testing.T) {
+	w, all := roamers(t, 4, 200)
+	calm := burst(w.devices[0], all)
+	w.forge = func(_ *device, m *Message) { m.Turn.Far = true }
+	w.pass(settling)
+	if far := burst(w.devices[0], all); far > calm+len(all)/10 {
+		t.Errorf("%d copies left at once, where %d had before", far, calm)
 	}
 }

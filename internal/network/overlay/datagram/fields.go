@@ -64,7 +64,7 @@ func (d Digest) Less(part Digest) Digest {
 type Turn struct {
 	// Index counts the hubs before this one, and Last is the Index of the last. Both are under Turns.
 	Index, Last uint8
-	// Far is set if the caller's round trip is longer than the turns take, as by satellite.
+	// Far is set if the caller's least round trip is longer than the turns take, as by satellite.
 	Far bool
 }
 

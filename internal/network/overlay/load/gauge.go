@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/overlay/peers"
 	"qmesh/internal/network/timing"
 )
 
@@ -48,7 +49,7 @@ type gauge struct {
 	// excesses say how much longer than at their own quickest the interval's peers took, of those whose distance is known.
 	excesses []time.Duration
 	// leastRTT is of all peers.
-	leastRTT least
+	leastRTT peers.Least
 }
 
 // asked reports whether the check begins an interval.
@@ -61,7 +62,7 @@ func (g *gauge) asked(now time.Duration) bool {
 
 func (g *gauge) answered(took time.Duration) {
 	g.answers, g.quickest = g.answers+1, min(g.quickest, took)
-	g.leastRTT.note(took)
+	g.leastRTT.Note(took)
 }
 
 func (g *gauge) noteExcess(excess time.Duration) {
@@ -72,7 +73,7 @@ func (g *gauge) noteExcess(excess time.Duration) {
 // queue is the longest that the hub's own queue can be. That holds up every answer, so the quickest of them bounds it,
 // and so does each peer whose distance is known. The middle one of those counts, since a peer may have feigned its distance.
 func (g *gauge) queue() time.Duration {
-	longest := g.quickest - g.leastRTT.value()
+	longest := g.quickest - g.leastRTT.Value()
 	if len(g.excesses) == 0 {
 		return longest
 	}

@@ -53,7 +53,7 @@ type Uplink struct {
 func NewUplink(ev *event.Context, table *peers.Table, list *hubs.List, review *place.Review, callers *Callers) *Uplink {
 	return &Uplink{
 		ev: ev, peers: table, hubs: list, review: review, callers: callers, orderAt: event.LongAgo,
-		gauge: gauge{leastRTT: unmeasured}, distances: distances{least: column.New(&table.Slots, unmeasured)},
+		gauge: gauge{leastRTT: peers.Unmeasured}, distances: distances{least: column.New(&table.Slots, peers.Unmeasured)},
 	}
 }
 
@@ -156,7 +156,7 @@ func (u *Uplink) Tend() {
 	g.polling = u.Level() > 0 || u.Ration() > 0 || g.queued() && u.couldBeFull()
 	u.distances.endInterval(now, g.empty())
 	if calm := u.Level() == 0 && u.Ration() == 0 && !g.losesSome(); calm {
-		g.leastRTT.age(now, g.quickest)
+		g.leastRTT.Age(now, g.quickest)
 	}
 	g.asks, g.answers, g.excesses, g.endAt = 0, 0, nil, now+GaugeFor
 	if g.polling {

@@ -56,7 +56,7 @@ func (t *Turns) Of(source *peers.Peer) datagram.Turn {
 		}
 		index, last = index+before, last+before
 	}
-	far := time.Duration(source.RTT) > datagram.Turns*timing.Turn
+	far := t.peers.Distance.Known() && t.peers.Distance.Value() > datagram.Turns*timing.Turn
 	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn)), Far: far}
 }
 
@@ -103,6 +103,7 @@ func (t *Turns) putOff(o *order, from wire.Key, keys []wire.Key) (atOnce []wire.
 			t.ev.Wake(at)
 		}
 	}
+	far[0] = append(far[0], outOfTurn(slices.Concat(far[1:]...), len(keys))...)
 	for i, to := range far {
 		sendAfter(i, to)
 	}
@@ -113,6 +114,13 @@ func (t *Turns) putOff(o *order, from wire.Key, keys []wire.Key) (atOnce []wire.
 		}
 	}
 	return append(atOnce, onLAN...)
+}
+
+// outOfTurn returns those of some far callers that get a copy at once, as well as in their turn. They set the cut-off, so they get the
+// quickest of all their hubs' copies, and the later ones outlast a burst of loss. However many say that they are far, they add little to a hub's burst.
+func outOfTurn(far []wire.Key, callers int) []wire.Key {
+	const few, oneIn = 16, 16
+	return far[:min(len(far), max(few, callers/oneIn))]
 }
 
 // wavesFor is how many waves a turn takes. None outweighs that of an ordinary order, which a hub's router has room for.

@@ -16,6 +16,8 @@ import (
 type Table struct {
 	// NearRTT and FarRTT stand in for the round trip to a peer that has not answered yet.
 	NearRTT, FarRTT timing.RTT
+	// Distance is the least round trip to any peer off site, since this device last moved.
+	Distance Least
 	// Slots is for the columns of the parts.
 	Slots column.Slots
 
@@ -33,7 +35,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(ev *event.Context) *Table {
-	return &Table{ev: ev, byKey: map[wire.Key]*Peer{}, FarRTT: timing.RTT(timing.Settle)}
+	return &Table{ev: ev, byKey: map[wire.Key]*Peer{}, FarRTT: timing.RTT(timing.Settle), Distance: Unmeasured}
 }
 
 // All lists the peers in key order. The caller must not change the list.
@@ -192,6 +194,8 @@ func (t *Table) Answered(p *Peer, nonce uint32) (took time.Duration, ok bool) {
 		t.NearRTT = p.RTT
 	} else {
 		t.FarRTT += (p.RTT - t.FarRTT) / 2
+		t.Distance.Age(t.ev.Now, took)
+		t.Distance.Note(took)
 		t.lag.answered(t.ev.Now, took)
 	}
 	return took, true
