@@ -326,7 +326,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
-	return min(wake, k.stepCheckIn(), k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())
+	return min(wake, k.stepCheckIn(), k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.nextOwnClock(), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.

@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 	"time"
+
+	"qmesh/internal/base/pace"
 )
 
 // The vouchers' clocks can all be slow and yet pass for set. So a device also ends access by its own clock, while
@@ -34,6 +36,16 @@ func (k *Keeper) heedOwnClock() {
 			c.own.ahead = wall
 		}
 	}
+}
+
+// nextOwnClock returns when to ask the machine again. Nothing announces a time server's first answer,
+// so it is asked each second while that would end somebody's access.
+func (k *Keeper) nextOwnClock() time.Duration {
+	c := &k.calendar
+	if unheeded := c.own.ahead == 0 && c.own.next != 0; !unheeded || len(c.coming) == 0 {
+		return pace.Never
+	}
+	return max(c.own.next, k.now.Boot+min(c.coming[0].Time().Sub(k.now.Wall), 24*time.Hour))
 }
 
 // outlastedVouchers reports whether a battery has carried this clock on from an agreed date, and none keeps the vouchers'.

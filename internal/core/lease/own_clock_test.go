@@ -39,6 +39,18 @@ func TestADeviceEndsAccessByItsOwnClockIfSomethingSpeaksForThat(t *testing.T) {
 	}
 }
 
+func TestATimeServerThatAnswersLateIsHeededWithinASecond(t *testing.T) {
+	t.Parallel()
+	w, laptop := slowVouchers(t, func(d *device) { d.machine.Battery = false })
+	if w.Run(10 * time.Minute); laptop.refusesLocum() {
+		t.Fatal("the laptop heeds a clock that nothing speaks for")
+	}
+	laptop.machine.Synchronised = true
+	if w.Run(time.Second); !laptop.refusesLocum() {
+		t.Error("the laptop still admits the locum")
+	}
+}
+
 func TestAnAccessThatADevicesOwnClockEndedStaysEndedThroughRestarts(t *testing.T) {
 	t.Parallel()
 	w, laptop := slowVouchers(t, func(*device) {})
