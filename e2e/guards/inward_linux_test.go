@@ -133,6 +133,9 @@ func TestAGatewayCarriesOnlyWhatARuleAllowsBetweenItsLANsAndAnotherGateways(t *t
 	if rig.RoundTrip(early, 100, time.Second) == nil {
 		t.Error("a connection that a stranger had opened goes on")
 	}
+	box.Shell("ip route add 192.168.3.0/24 via 192.168.1.2")
+	rig.MustNotEcho(t, visitor, "udp", atBox)
+	rig.MustNotEcho(t, visitor, "tcp", atBox)
 	second.Shell("nft 'table ip nat { chain post { type nat hook postrouting priority 100; ip saddr 192.168.3.9 masquerade; }; }'")
 	rig.MustEcho(t, visitor, "udp", atScanner, 100) // as a container does
 
@@ -140,6 +143,38 @@ func TestAGatewayCarriesOnlyWhatARuleAllowsBetweenItsLANsAndAnotherGateways(t *t
 	rig.MustEcho(t, box, "tcp", atScanner, 100)
 	rig.MustEcho(t, scanner, "udp", atBox, 100)
 	rig.MustNotEcho(t, scanner, "tcp", atBox)
+
+	awaitFenced(second, "crossings_beside")
+	second.Daemon.Stop(os.Kill)
+	startWatch(t, second)
+	ns.Eventually(t, "the rule, with no daemon", func() error { return rig.Echoes(box, "tcp", atScanner, 100) })
+	ns.Eventually(t, "the other rule", func() error { return rig.Echoes(scanner, "udp", atBox, 100) })
+	rig.MustNotEcho(t, scanner, "tcp", atBox)
+	rig.MustNotEcho(t, box, "udp", atScanner)
+}
+
+func TestAGatewayCarriesUDPToTheVeryPortOnWhichAMemberHasAnswered(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	outside := m.NewHost("outside")
+	outside.Shell("ip route add 192.168.1.0/24 via 10.0.0.1")
+	const hatch, beside = "192.168.1.20:41900", "192.168.1.9:41900"
+	box, lan := routedBox(t, m.Gateway, "box")
+	laptop := m.Join("laptop", "clinic")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	laptop.Daemon.Stop(os.Interrupt)
+	laptop.Shell("ip link set eth0 down")
+	laptop.Plug(lan, "192.168.1.20/24").Shell("ip route add default via 192.168.1.1")
+	laptop.Up("--listen", ":41900")
+	awaitFenced(m.Gateway, hatch)
+	m.Gateway.Daemon.Stop(os.Kill)
+	laptop.Daemon.Stop(os.Kill) // to make room for an echo
+	laptop.Echo(hatch)
+	box.Echo(beside)
+	rig.MustEcho(t, outside, "udp", hatch, 100)
+	rig.MustNotEcho(t, outside, "tcp", hatch)
+	rig.MustNotEcho(t, outside, "udp", beside)
 }
 
 func TestAGatewayThatHasLostTrackOfAConnectionStillCarriesItsAnswers(t *testing.T) {

@@ -15,7 +15,7 @@
 | A LAN that is a bridge of veths got in | It looks just like the machine's containers | Those get in only under the machine's own address, by NAT |
 
 - **Cost.** Containers that are routed with no NAT need a route and a rule. So does an imaging LAN that asks a name server on another gateway's LAN. A removed gateway that is still the router parts its LANs.
-- **What is left.** A connection that the kernel has lost track of goes on if a rule allows either end to open it. Members that listen on another port than 41820 do not find each other across the gateway, and go by a hub, as [a script](../../e2e/known/testdata/phones/members-on-another-port-lose-their-tunnel-across-the-gateway.py) shows.
+- **What is left.** A connection that the kernel has lost track of goes on if a rule allows either end to open it.
 - **Tests.** `e2e/guards/inward_linux_test.go`, `TestOnlyAHubInTheGatewaysOwnSubnetHasADoor` in `host/guard`, and `TestARemovedGatewayAppliesNoRuleBetweenItsLANs` in `host/netplan`.
 
-A second tester (a model) found that such a bridge still gets into another gateway's subnet, where the live table overwrites its mark. That is open, and the README lists it.
+A second tester (a model) found [three more faults](three-more-faults-of-a-gateways-seal.md).

@@ -122,27 +122,41 @@ func (c Crossing) alsoIn(o Crossing) (_ Crossing, ok bool) {
 	return c, common != nil
 }
 
-// Crossings returns those with no start and no end.
-func (l *Layout) Crossings() (all []Crossing) {
-	for _, rule := range l.crossingRules(l.own(), l.own(), func(rule *roster.Rule) bool { return !rule.Timed() }) {
+// rulesBeside returns those of some rules that join this gateway's subnets with other gateways' on its links.
+func (l *Layout) rulesBeside(beside []End, wanted func(*roster.Rule) bool) (rules []*roster.Rule) {
+	for _, e := range beside {
+		own, other := l.own(), span{e.Member, []netip.Prefix{e.Hosts}}
+		rules = slices.Concat(rules, l.crossingRules(own, other, wanted), l.crossingRules(other, own, wanted))
+	}
+	return rules
+}
+
+func untimed(rule *roster.Rule) bool { return !rule.Timed() }
+
+func crossingsOf(rules []*roster.Rule) (all []Crossing) {
+	for _, rule := range rules {
 		all = append(all, crossingOf(rule))
 	}
 	return all
 }
 
-// TimedCrossings returns the others that are in force, and whether the clock alone could change that. It adds all
-// those with some other gateways' subnets that are proved to be on this machine's links, which last only as long as those proofs.
+// Crossings returns those with no start and no end.
+func (l *Layout) Crossings() []Crossing {
+	return crossingsOf(l.crossingRules(l.own(), l.own(), untimed))
+}
+
+// CrossingsBeside does the same for those with some other gateways' subnets, which are proved to be on this machine's links.
+func (l *Layout) CrossingsBeside(beside []End) []Crossing {
+	return crossingsOf(l.rulesBeside(beside, untimed))
+}
+
+// TimedCrossings returns the others of both kinds that are in force, and whether the clock alone could change that.
 func (l *Layout) TimedCrossings(v *view.View, now clock.Time, beside []End) (inForce []Crossing, changing bool) {
 	const slack = 3 * time.Second // in which a daemon that runs brings in the rule that follows
 	date, _ := v.Date(now)
-	own, every := l.own(), func(*roster.Rule) bool { return true }
-	timed := l.crossingRules(own, own, (*roster.Rule).Timed)
-	for _, e := range beside {
-		other := span{e.Member, []netip.Prefix{e.Hosts}}
-		timed = slices.Concat(timed, l.crossingRules(own, other, every), l.crossingRules(other, own, every))
-	}
+	timed := slices.Concat(l.crossingRules(l.own(), l.own(), (*roster.Rule).Timed), l.rulesBeside(beside, (*roster.Rule).Timed))
 	for _, rule := range timed {
-		changing = changing || rule.Timed() && !slices.Contains(v.Ended, rule.Ends)
+		changing = changing || !slices.Contains(v.Ended, rule.Ends)
 		c := crossingOf(rule)
 		if rule.Ends != 0 {
 			c.Until = rule.Ends.Time().Add(now.Wall.Sub(date).Round(time.Second) + slack)

@@ -27,12 +27,14 @@ func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
 func (t *Tunnel) openHost() (err error) {
 	var monitor *netmon.Monitor
 	locate := func(wire.Key) guard.Whereabouts { return guard.Whereabouts{} }
+	offPort := func() map[wire.Key]netip.AddrPort { return map[wire.Key]netip.AddrPort{} }
 	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
+		offPort = mux.NeighboursOffPort
 		monitor, locate = mux.HostMonitor(), func(key wire.Key) guard.Whereabouts { return whereabouts(mux, key) }
 	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
 		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		Astray: func() bool { return t.seat.Astray() }, Locate: locate,
+		Astray: func() bool { return t.seat.Astray() }, Locate: locate, OffPort: offPort,
 		Seek: func(gateway wire.Key) { t.prove(gateway, onlink.Answer{}) }, // which answers nothing, but any message finds a route
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
@@ -46,7 +48,7 @@ func whereabouts(mux *transport.Mux, key wire.Key) guard.Whereabouts {
 	w := guard.Whereabouts{Beaconed: mux.Beaconed(key)}
 	switch way := mux.Route(key); way.Kind {
 	case route.LAN:
-		w.Answers, w.Reached = way.Addr.Addr(), way.Addr.Addr()
+		w.Answers, w.AnswersOn, w.Reached = way.Addr.Addr(), way.Addr.Port(), way.Addr.Addr()
 	case route.Direct, route.TCP:
 		w.Reached = way.Addr.Addr()
 	case route.None, route.Relayed:

@@ -87,6 +87,9 @@ func (k *Keeper) save(l *policy.Layout) error {
 	if k.Host != nil {
 		next.Fence = UntilAdmitted(k.Dir, k.Saved.Fence).Follow(l)
 		next.Fence.Learned = k.Host.Learned()
+		if !reflect.DeepEqual(next.Fence.CrossingsBeside, k.Saved.Fence.CrossingsBeside) && !l.Before(next.Fence.Since) {
+			next.Fence.Since = l.Since() // or a full disk would keep a withdrawn rule, since Read prefers only a later spare
+		}
 	} else if k.Ways != nil {
 		next.Fence = netplan.Fence{Lifted: true, Since: policy.Since{Device: l.Self}}
 	}

@@ -1,8 +1,10 @@
 package guard
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -44,6 +46,46 @@ func findDoors(known []netplan.Door, served []netip.Prefix, v *view.View, locate
 		doors = append(doors, lists.Filter(known, func(d netplan.Door) bool { return d.Hub == key && w.mayHave(d.Host) })...)
 	}
 	return doors
+}
+
+// maxHatches bounds the filter, and greetedIn is how long a daemon that starts may take to hear its neighbours again.
+const maxHatches, greetedIn = 1000, time.Minute
+
+func (g *Guards) findHatches(known []netplan.Hatch, served []netip.Prefix, v *view.View) []netplan.Hatch {
+	if len(served) == 0 {
+		return nil
+	}
+	heard := g.cfg.OffPort()
+	for _, h := range known {
+		if _, again := heard[h.Member]; !again && time.Since(g.began) < greetedIn {
+			heard[h.Member] = h.At
+		}
+	}
+	return findHatches(known, heard, netplan.SetOf(served).Contains, v, g.cfg.Locate, g.cfg.Seek)
+}
+
+// findHatches returns where the members that were heard on another port have answered in this gateway's subnets.
+// A beacon opens nothing, since anyone can send one. A member that is idle keeps its hatch while it is heard.
+func findHatches(known []netplan.Hatch, heard map[wire.Key]netip.AddrPort, behind func(netip.Addr) bool, v *view.View, locate func(wire.Key) Whereabouts, seek func(wire.Key)) (hatches []netplan.Hatch) {
+	last := map[wire.Key]netip.AddrPort{}
+	for _, h := range known {
+		last[h.Member] = h.At
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(heard), wire.Key.Compare) {
+		if _, member := v.Member(key); !member || len(hatches) == maxHatches {
+			continue
+		}
+		at := last[key]
+		if w := locate(key); behind(w.Answers) {
+			at = netip.AddrPortFrom(w.Answers, w.AnswersOn)
+		} else if behind(heard[key].Addr()) && heard[key] != at {
+			seek(key)
+		}
+		if behind(at.Addr()) {
+			hatches = append(hatches, netplan.Hatch{Member: key, At: at})
+		}
+	}
+	return hatches
 }
 
 // mayHave reports whether nothing shows that a member has left an address.

@@ -53,3 +53,34 @@ func TestOnlyAHubInTheGatewaysOwnSubnetHasADoor(t *testing.T) {
 		t.Errorf("a removed hub is left with %v", kept)
 	}
 }
+
+func TestAMemberOnAnotherPortHasAHatchOnlyWhereItHasAnswered(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Admins: 1, Cheap: true, Devices: []chaintest.Device{{Name: "gateway", Networks: []string{"here"}, Voucher: true}, {Name: "laptop", Networks: []string{"here"}}}})
+	v, laptop := &view.View{Self: org.Key("gateway"), Roster: org.Head.Roster}, org.Key("laptop")
+	at, posed := netip.MustParseAddrPort("192.168.10.9:41900"), netip.MustParseAddrPort("192.168.10.50:161")
+	var w Whereabouts
+	sought := 0
+	find := func(known []netplan.Hatch, heard map[wire.Key]netip.AddrPort) []netplan.Hatch {
+		return findHatches(known, heard, netip.MustParsePrefix("192.168.10.0/24").Contains, v, func(wire.Key) Whereabouts { return w }, func(wire.Key) { sought++ })
+	}
+	heard := map[wire.Key]netip.AddrPort{laptop: posed, {1}: posed}
+	if got := find(nil, heard); got != nil || sought != 1 {
+		t.Errorf("beacons alone open %v, and %d are sought", got, sought)
+	}
+	w = Whereabouts{Answers: at.Addr(), AnswersOn: at.Port()}
+	want := []netplan.Hatch{{Member: laptop, At: at}}
+	if got := find(nil, heard); !reflect.DeepEqual(got, want) {
+		t.Errorf("an answer opens %v", got)
+	}
+	w, heard[laptop] = Whereabouts{}, at
+	if got := find(want, heard); !reflect.DeepEqual(got, want) || sought != 1 {
+		t.Errorf("an idle member is left with %v, and %d were sought", got, sought)
+	}
+	if got := find(want, nil); got != nil {
+		t.Errorf("a member that has left keeps %v", got)
+	}
+	v.Barred = map[wire.Key]struct{}{laptop: {}}
+	if got := find(want, heard); got != nil {
+		t.Errorf("a removed member keeps %v", got)
+	}
+}

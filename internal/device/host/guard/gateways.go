@@ -12,8 +12,9 @@ import (
 
 // Whereabouts is what is known of a member's addresses. Any field may be empty.
 type Whereabouts struct {
-	// Answers is where it has answered a challenge on one of this machine's LANs.
-	Answers netip.Addr
+	// Answers is where it has answered a challenge on one of this machine's LANs, and AnswersOn the UDP port.
+	Answers   netip.Addr
+	AnswersOn uint16
 	// Reached is where it has answered with no relay, on a LAN or beyond.
 	Reached netip.Addr
 	// Recorded is what its signed record says, which may be old. Beaconed is recent, but anyone on the LAN can choose it.

@@ -76,6 +76,8 @@ type Config struct {
 	// Locate says what is known of a member's addresses, and Seek has a route to it found.
 	Locate func(wire.Key) Whereabouts
 	Seek   func(wire.Key)
+	// OffPort returns where the neighbours that use another port than the usual one were last heard.
+	OffPort func() map[wire.Key]netip.AddrPort
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -108,13 +110,14 @@ type Guards struct {
 	// updating guards the rest.
 	updating sync.Mutex
 	closed   bool
+	began    time.Time
 	logged   netplan.Fence
 	keeper
 }
 
 // New returns the guards of an interface, which their Close closes. They change nothing before Start.
 func New(d Device, cfg Config) (_ *Guards, err error) {
-	g := &Guards{device: d, cfg: cfg, logged: cfg.Fence, settings: hostconf.File{Dir: cfg.Dir}, changed: make(chan struct{}, 1), stop: func() {}}
+	g := &Guards{device: d, cfg: cfg, logged: cfg.Fence, settings: hostconf.File{Dir: cfg.Dir}, changed: make(chan struct{}, 1), stop: func() {}, began: time.Now()}
 	g.learned.Store(&cfg.Fence.Learned)
 	g.inForce.Store(&netplan.Plan{})
 	g.obstacles.Store(new([]netplan.Obstacle))
@@ -236,7 +239,9 @@ func (g *Guards) update() (pause time.Duration) {
 	s.Outdated = v.IsBarred(v.Self) || v.Restored || s.Outdated && !layout.Roster.Has(v.Self)
 	lans := append(lists.Map(beside, func(e policy.End) netip.Prefix { return e.Hosts }), g.logged.Served...)
 	s.Doors = findDoors(s.Doors, lans, v, g.cfg.Locate, g.cfg.Seek)
+	s.Hatches = g.findHatches(s.Hatches, lans, v)
 	s.Familiar = familiar(s.Learned, g.local)
+	s.CrossingsBeside = layout.CrossingsBeside(beside)
 	var timed bool
 	s.Timed, timed = layout.TimedCrossings(v, g.cfg.Clock.Now(), beside)
 	_, dated := v.Date(g.cfg.Clock.Now())

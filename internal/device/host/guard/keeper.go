@@ -92,7 +92,8 @@ func (k *keeper) look() {
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was netplan.Learned) netplan.Learned {
-	now := netplan.Learned{Proofs: keepProofs(was.Proofs, k.local), Astray: was.Astray, Outdated: was.Outdated, Callers: was.Callers, Doors: was.Doors}
+	now := was
+	now.Proofs = keepProofs(was.Proofs, k.local)
 	now.Places = keepPlaces(was.Places, now.Proofs)
 	now.LastProofs = keepLastProofs(was, now.Proofs)
 	k.departures.lose(was.Proofs, now.Proofs)

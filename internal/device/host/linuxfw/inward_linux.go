@@ -18,7 +18,7 @@ import (
 // A gateway forwards so that the tunnel reaches its subnets, and the kernel would then carry anyone there.
 // So what comes to a served host from another link is an answer, or has a rule, or is refused.
 
-const inwardChain, crossChain, crossBackChain, uninvitedChain = "inward", "cross", "cross-back", "uninvited"
+const inwardChain, crossChain, crossBackChain, lentChain, uninvitedChain = "inward", "cross", "cross-back", "if-lent", "uninvited"
 
 func inState(bits uint32) phrase {
 	return rule(conntrack(expr.CtKeySTATE), masked(number(bits)...), isNot(number(0)...))
@@ -61,6 +61,10 @@ func (r ruleset) inward() (rules []phrase) {
 			rules = append(rules, rule(to.opening(tcp), back), rule(to.opening(udp), back), rule(reply, from.opening(tcp), back), rule(reply, from.opening(udp), back))
 		}
 	}
+	for _, hatch := range r.Behind.Hatches {
+		udp := netplan.Opening{Host: hatch.At.Addr(), Proto: policy.UDP, Port: hatch.At.Port()}
+		rules = append(rules, rule(to.opening(udp), back), rule(reply, from.opening(udp), back))
+	}
 	for _, reach := range r.Behind.Reaches {
 		for _, link := range reach.Links {
 			rules = append(rules, rule(from.hosts(reach.Hosts), from.linkAt(link), goTo(crossChain)))
@@ -74,15 +78,25 @@ func (r ruleset) inward() (rules []phrase) {
 		rules = append(rules, rule(from.hosts(lan.Prefix), from.linkAt(lan.Link.Index), goTo(crossChain)))
 	}
 	answers := []phrase{rule(reply, back), rule(joined, back), rule(unfollowed, back)}
-	return slices.Concat(rules, answers, r.ofGuest(from, rule(setMark(guestMark), back), goTo(uninvitedChain)))
+	return slices.Concat(rules, answers, r.ofGuest(from, goTo(lentChain), goTo(uninvitedChain)))
 }
 
-// onlyLentGuests comes after NAT. A bridge of guests looks just like a LAN, unless this machine lends them its own address.
+// ifLent returns a guest's packet only if this machine lends it its own address, since a bridge of guests looks just like a LAN.
+// NAT decides that later for a flow's first packet. The doubt stays on the flow until then, because other chains overwrite a packet's mark.
+func (r ruleset) ifLent() []phrase {
+	if len(r.Behind.Subnets) == 0 { // as in inward
+		return nil
+	}
+	return []phrase{rule(masqueraded, back), rule(awaitsNAT, markFlow(guestMark), back), goTo(uninvitedChain)}
+}
+
+// onlyLentGuests settles that doubt, after NAT.
 func (r ruleset) onlyLentGuests() []phrase {
 	if len(r.Behind.Subnets) == 0 { // as in inward
 		return nil
 	}
-	return []phrase{rule(hasMark(guestMark), masqueraded, setMark(0)), rule(hasMark(guestMark), jump(uninvitedChain))}
+	doubted := flowMark(MarkMask, guestMark)
+	return []phrase{rule(doubted, masqueraded, letGo), rule(doubted, jump(uninvitedChain))}
 }
 
 // cross judges a packet between two served hosts. An answer needs its rule too, so that a flow ends with that.

@@ -55,7 +55,7 @@ func tcpFlags(mask, want byte) phrase {
 // The guards borrow the top byte of a packet's mark. Other programs use the rest.
 const (
 	MarkMask = 0xff000000
-	// guestMark is on a guest's packet for a served host, until it has left.
+	// guestMark is on a flow, not a packet: a guest's to a served host, until its first packet has passed NAT.
 	guestMark = 0x70000000
 	// joinedMark is on a TCP flow, not a packet: one whose start the kernel did not see, so that either end may have opened it.
 	joinedMark = 0x71000000
@@ -107,8 +107,8 @@ func ofReplies(key expr.CtKey) phrase {
 	return phrase{&expr.Ct{Key: key, Direction: replyDirection, Register: 1}}
 }
 
-// The bits of a flow's status that say how it is translated.
-const sourceNAT, destinationNAT = 1 << 4, 1 << 5
+// The bits of a flow's status that say how it is translated, and that this is settled.
+const sourceNAT, destinationNAT, confirmed = 1 << 4, 1 << 5, 1 << 3
 
 func translated(mask, want int) phrase {
 	return rule(conntrack(expr.CtKeySTATUS), masked(number(mask)...), is(number(want)...))
@@ -123,6 +123,8 @@ var (
 	masqueraded = rule(original, translated(sourceNAT|destinationNAT, sourceNAT))
 	held        = rule(conntrack(expr.CtKeyMARK), masked(number(uint32(MarkMask))...), is(number(uint32(heldMark))...))
 	letGo       = rule(conntrack(expr.CtKeyMARK), masked(number(^uint32(MarkMask))...), phrase{&expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: 1}})
+	// awaitsNAT matches the first packet of a flow, until it has left.
+	awaitsNAT = translated(confirmed, 0)
 	// underWay matches every TCP segment but the first.
 	underWay    = tcpFlags(ack, ack)
 	opensTCP    = tcpFlags(syn|ack, syn)

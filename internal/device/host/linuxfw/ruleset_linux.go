@@ -116,6 +116,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(uninvitedChain, r.drop(droppedInward, family)...),
 		plain(crossBackChain, r.crossings(from)...),
 		plain(crossChain, r.cross()...),
+		plain(lentChain, r.ifLent()...),
 		plain(inwardChain, r.inward()...),
 		plain("posing", r.drop(droppedNAT, family)...),
 		plain(toServedChain, r.byOwnLink(to, accept, back)...),

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -13,9 +14,10 @@ import (
 type Behind struct {
 	Subnets []netip.Prefix
 	Reaches []Reach
-	// Crossings are the rules between their machines. Timed are those that hold only for now, and last only while the daemon does.
+	// Crossings are the rules between their machines. Timed are those that hold only for now, by the clock or by a proof, and so need a process.
 	Crossings, Timed []policy.Crossing
 	Doors            []Door
+	Hatches          []Hatch
 	// Undated is true while some rule cannot be judged yet, so that its connections must wait.
 	Undated bool
 	// Beside are other gateways' subnets on its links, to which the same holds. They last as their proofs do.
@@ -29,16 +31,28 @@ type Door struct {
 	Ports []uint16   `json:"ports"`
 }
 
+// A Hatch is where a member in a served subnet listens, if not on the usual port. Anyone may send it UDP there.
+type Hatch struct {
+	Member wire.Key       `json:"member"`
+	At     netip.AddrPort `json:"at"`
+}
+
 // maxCrossings is all the rules that one network can have. The filter must fit one transaction.
 const maxCrossings = roster.MaxRules
 
 // keepBehind fills in Behind. Past maxCrossings it leaves rules out, which only closes.
-func (p *Plan) keepBehind(b Behind, proofs []Proof) {
+func (p *Plan) keepBehind(b Behind, learned Learned) {
 	for _, local := range p.Proved {
-		proved := slices.ContainsFunc(proofs, func(proof Proof) bool { return proof.Network() == local })
+		proved := slices.ContainsFunc(learned.Proofs, func(proof Proof) bool { return proof.Network() == local })
 		if proved && len(b.Subnets) > 0 && !slices.ContainsFunc(b.Subnets, local.Prefix.Overlaps) {
 			b.Beside = append(b.Beside, local)
 		}
+	}
+	b.Timed = slices.Concat(b.Timed, lists.Filter(learned.CrossingsBeside, func(c policy.Crossing) bool {
+		return slices.ContainsFunc(b.Beside, func(lan Network) bool { return lan.Prefix.Overlaps(c.From) || lan.Prefix.Overlaps(c.To) })
+	}))
+	if learned.Outdated {
+		b.Crossings, b.Timed = nil, nil
 	}
 	if all := len(b.Crossings) + len(b.Timed); all > maxCrossings {
 		p.warn("this gateway's networks have %d rules between its own routed machines, and only the first %d are applied: merge some", all, maxCrossings)

@@ -20,3 +20,12 @@ func TestARemovedGatewayAppliesNoRuleBetweenItsLANs(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleWithAnotherGatewaysSubnetNeedsItsProof(t *testing.T) {
+	f, own := plantest.Fence(1, 2), netip.MustParsePrefix("10.0.0.0/24")
+	f.Served = []netip.Prefix{own}
+	s := netplan.Situation{Learned: netplan.Learned{CrossingsBeside: []policy.Crossing{{From: f.Subnets[0].Hosts, To: own}}}}
+	if b := netplan.New(f, plantest.LAN("10.0.0.5/24", "10.0.0.1"), s).Behind; len(b.Crossings)+len(b.Timed) > 0 {
+		t.Errorf("%+v", b)
+	}
+}

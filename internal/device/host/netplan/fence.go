@@ -57,6 +57,9 @@ type Learned struct {
 	// Callers are the subnets that a rule connects with a LAN address of this machine. The fence need not hold them.
 	Callers []netip.Prefix `json:"callers,omitempty"`
 	Doors   []Door         `json:"doors,omitempty"`
+	Hatches []Hatch        `json:"hatches,omitempty"`
+	// CrossingsBeside are the untimed rules between this gateway's subnets and the others that Proofs have shown on its links.
+	CrossingsBeside []policy.Crossing `json:"crossings_beside,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

@@ -138,10 +138,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	var unproved Plan
 	f.Served = append(slices.Clip(f.Served), f.Closed...)
-	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Undated: s.Undated, Doors: s.Doors}
-	if s.Outdated {
-		behind.Crossings, behind.Timed = nil, nil
-	}
+	behind := Behind{Subnets: f.Served, Crossings: f.Crossings, Timed: s.Timed, Undated: s.Undated, Doors: s.Doors, Hatches: s.Hatches}
 	if s.Astray {
 		unproved, f = serving(f.Served, n, s.Settings.Subnets), f.unserved()
 	}
@@ -185,7 +182,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	p.serve(n, s.Settings.Subnets)
 	p.answerByLeader(f.Shared, n)
 	behind.Reaches = slices.Concat(p.Reaches, unproved.Reaches)
-	p.keepBehind(behind, s.Proofs)
+	p.keepBehind(behind, s.Learned)
 	p.Obstacles = slices.DeleteFunc(p.Obstacles, func(o Obstacle) bool { return o.Hosts.IsValid() && SetOf(f.Closed).ContainsPrefix(o.Hosts) })
 	if p.Unsure {
 		p.Nearby = n.nearby()
