@@ -12,7 +12,8 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 6. Do the round's last changes to hubs and TCP keep that, and do they end the silences at sites with only TCP? Both act only among many callers, so that is one more run of the same size.
 7. In both of those runs the last devices were on a few full machines, and no more machines can be had. Is that tail the machines' or the product's? 30,000 daemons on 128 machines are less crowded, so they may tell.
 8. Those runs had no large removal, no returning region, no carrier that renumbers and no server with thousands of clients. Where does the time go in `health-system-hard-30000`, which has them? One machine holds too few callers to fill a hub, so that takes 112 machines, before the work on the tail and again in the middle of it.
-9. After that work, do 100,000 pass the lab's checks in `health-system-hard`, and how far is the last device from the limit? That takes 256 machines.
+9. Which devices are last in the whole co-op, in calm and under its faults, before and after that work? Its last run left two tails untraced. That takes its 35 machines.
+10. After that work, do 100,000 pass the lab's checks in `health-system-hard`, and how far is the last device from the limit? That takes 256 machines.
 
 ## Where it stands
 
