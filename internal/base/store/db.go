@@ -173,11 +173,11 @@ func (db *DB) Hold(cause error) {
 // Held reports whether a Hold is in force.
 func (db *DB) Held() bool { return db.held.Load() != nil }
 
-// Write queues a batch for the next Sync. Each seq is at least the one before.
+// Write queues a batch for the next Sync. Each seq is at least the one before. The caller must not use the batch afterwards.
 func (db *DB) Write(b Batch, seq uint64) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.pending.Merge(b)
+	db.pending.Absorb(b)
 	db.seq = seq
 }
 
@@ -222,7 +222,7 @@ func (db *DB) commit() (uint64, error) {
 	disown, outrun := db.disown.Swap(false), db.outrun.Swap(false)
 	overdue := db.newStamp()
 	db.mu.Lock()
-	db.syncing.Merge(db.pending)
+	db.syncing.Absorb(db.pending)
 	db.pending = nil
 	batch, seq := db.syncing, db.seq
 	db.mu.Unlock()

@@ -28,18 +28,31 @@ const frameHeader = 16
 func newFrame(room int64) frame { return make(frame, frameHeader, frameHeader+room) }
 
 func (f frame) add(key string, value []byte) frame {
+	return append(appendLead(f, key, value), value...)
+}
+
+// appendLead appends the part of a record that comes before its value.
+func appendLead(b []byte, key string, value []byte) []byte {
 	size := uint64(len(value)) + 1
 	if value == nil {
 		size = 0
 	}
-	f = binary.AppendUvarint(binary.AppendUvarint(f, uint64(len(key))), size)
-	return append(append(f, key...), value...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(len(key))), size), key...)
 }
 
 func (f frame) finish(mark int64) {
+	f.putHeader(mark, int64(len(f)), slices.Values([][]byte{f[frameHeader:]}))
+}
+
+// putHeader begins a frame of some size, whose records are in pieces.
+func (f frame) putHeader(mark, size int64, records iter.Seq[[]byte]) {
 	binary.BigEndian.PutUint64(f, uint64(mark))
-	binary.BigEndian.PutUint32(f[8:], uint32(len(f)-frameHeader))
-	binary.BigEndian.PutUint32(f[12:], checksum(f[:12], f[frameHeader:]))
+	binary.BigEndian.PutUint32(f[8:], uint32(size-frameHeader))
+	sum := crc32.ChecksumIEEE(f[:12])
+	for piece := range records {
+		sum = crc32.Update(sum, crc32.IEEETable, piece)
+	}
+	binary.BigEndian.PutUint32(f[12:], sum)
 }
 
 func checksum(first, second []byte) uint32 {

@@ -4,7 +4,6 @@ package store
 
 import (
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,21 +86,18 @@ func (j *journal) save(batch Batch) error {
 }
 
 func (j *journal) append(batch Batch) error {
-	f, at := newFrame(batch.bytes()), j.header.End
-	for _, key := range slices.Sorted(maps.Keys(batch)) {
-		f = f.add(key, batch[key])
-	}
-	f.finish(j.header.Salt + at)
-	if err := j.write(f, at); err != nil {
+	f, at := frameOf(batch), j.header.End
+	if err := j.check(f.writeTo(io.NewOffsetWriter(j.file, at), j.header.Salt+at)); err != nil {
 		return err
 	}
-	if err := j.syncTo(at + f.room()); err != nil {
+	end := at + wholePages(f.size)
+	if err := j.syncTo(end); err != nil {
 		return err
 	}
 	j.mu.Lock()
-	j.addBatch(f, at)
+	f.index(j.changed, at)
 	j.mu.Unlock()
-	j.header.End, j.headersDue = at+f.room(), 2
+	j.header.End, j.headersDue = end, 2
 	return j.resolve()
 }
 

@@ -27,9 +27,9 @@ func TestLendReadsLikeMemory(t *testing.T) {
 		var b Batch
 		b.Put(key(random.IntN(50)), bytes.Repeat([]byte{byte(seq)}, 1+random.IntN(900)))
 		b.Delete(key(random.IntN(50)))
+		model.Write(b)
 		db.Write(b, seq)
 		db.Sync()
-		model.Write(b)
 		i := 0
 		check(t, db.Lend(func(get Getter) (bool, error) {
 			k := key(i)

@@ -60,6 +60,20 @@ func (b *Batch) Merge(later Batch) {
 	maps.Copy(*b, later)
 }
 
+// Absorb is Merge for a batch that its owner gives up. It copies the smaller of the two.
+func (b *Batch) Absorb(later Batch) {
+	if len(later) <= len(*b) {
+		maps.Copy(*b, later)
+		return
+	}
+	for key, value := range *b {
+		if _, replaced := later[key]; !replaced {
+			later[key] = value
+		}
+	}
+	*b = later
+}
+
 // within copies the writes whose keys start with prefix into out.
 func (b Batch) within(prefix string, out Batch) {
 	for key, value := range b {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -47,9 +48,9 @@ func TestDBReadsLikeMemory(t *testing.T) {
 		var b Batch
 		b.Put(key(), bytes.Repeat([]byte{byte(seq)}, random.IntN(3)))
 		b.Delete(key())
+		model.Write(b)
 		db.Write(b, seq)
 		db.Sync()
-		model.Write(b)
 		if seq%500 == 499 {
 			check(t, db.Close())
 			db, err = openDB(name)
@@ -188,5 +189,31 @@ func TestCreatingAFileThatExistsWritesNothing(t *testing.T) {
 	info, err := os.Stat(dir)
 	if check(t, err); !errors.Is(again, fs.ErrExist) || !info.ModTime().Equal(long) {
 		t.Errorf("it gave %v, and the directory changed at %v", again, info.ModTime())
+	}
+}
+
+func TestALargeBatchIsSavedWithoutACopyOfIt(t *testing.T) {
+	const values, size = 500, 4000
+	name, b := filepath.Join(t.TempDir(), DatabaseFile), Batch{}
+	db, err := openDB(name)
+	check(t, err)
+	for i := range values {
+		b.Put(fmt.Sprint(i), bytes.Repeat([]byte{byte(i)}, size))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	db.Write(b, 1)
+	check(t, db.Close())
+	runtime.ReadMemStats(&after)
+	if made := after.TotalAlloc - before.TotalAlloc; made > values*size/2 {
+		t.Errorf("saving %d bytes took %d more", values*size, made)
+	}
+	db, err = openDB(name)
+	check(t, err)
+	defer db.Close()
+	for i := range values {
+		if value, err := db.Get(fmt.Sprint(i)); !bytes.Equal(value, bytes.Repeat([]byte{byte(i)}, size)) {
+			t.Fatalf("value %d has changed: %v", i, err)
+		}
 	}
 }
