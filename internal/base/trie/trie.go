@@ -219,6 +219,25 @@ func (s Set) Beyond(old Set) iter.Seq[Cursor] {
 	}
 }
 
+// Lacked yields the records of s that another set lacks, or has otherwise. It reads each leaf that they do not share once.
+func (s Set) Lacked(by Set) iter.Seq[Cursor] {
+	return func(yield func(Cursor) bool) {
+		var theirs Cursor
+		for ours := range s.Beyond(by) {
+			if theirs.Next() && bytes.Equal(theirs.Record, ours.Record) {
+				continue
+			}
+			var found bool
+			if theirs, found = by.Get(s.schema.key(ours.Record)); found && bytes.Equal(theirs.Record, ours.Record) {
+				continue
+			}
+			if !yield(ours) {
+				return
+			}
+		}
+	}
+}
+
 // Equal reports whether two final sets hold the same records.
 func (s Set) Equal(o Set) bool { return s.root.digest() == o.root.digest() }
 

@@ -73,6 +73,10 @@ func TestChangesMatchARebuildAndSpareTheOldSet(t *testing.T) {
 					t.Fatalf("key %d is new, and not beyond the old set", key)
 				}
 			}
+			is := records(s.All())
+			if lost := slices.DeleteFunc(slices.Clone(was), func(r string) bool { return slices.Contains(is, r) }); !slices.Equal(lost, records(old.Lacked(s))) {
+				t.Fatalf("it lost %x, and names %x", lost, records(old.Lacked(s)))
+			}
 			maps.Insert(stored, forest(s).Since(new(forest(old))))
 			maps.DeleteFunc(stored, func(_ int, data []byte) bool { return data == nil })
 			if !maps.EqualFunc(stored, maps.Collect(forest(rebuilt).Since(nil)), bytes.Equal) {

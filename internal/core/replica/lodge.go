@@ -50,9 +50,10 @@ func (r *Replica) signedAgainst(fresh chain.Bundle) []wire.Key {
 	for _, record := range fresh.Records {
 		votes = append(votes, record.Votes...)
 	}
+	seen := map[wire.Hash]bool{}
 	for _, v := range votes {
-		if n := r.ledger.Node(v.Entry); n != nil {
-			keys = append(keys, n.Removes...)
+		if n := r.ledger.Node(v.Entry); n != nil && !seen[v.Entry] {
+			keys, seen[v.Entry] = append(keys, n.Removes...), true
 		}
 	}
 	return keys

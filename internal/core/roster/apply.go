@@ -81,8 +81,8 @@ type draft struct {
 	authority Authority
 	// editedVoucher is set once the record of one of the parent's vouchers has changed.
 	editedVoucher bool
-	// ownsTraces is set once it has copied the parent's, so that it may append to them.
-	ownsTraces bool
+	// ownsTraces and ownsPlaces are set once it has copied the parent's, so that it may append to them.
+	ownsTraces, ownsPlaces bool
 	// dirty holds the Manifest's parts that commit has to hash.
 	dirty    [Parts]bool
 	problems []error

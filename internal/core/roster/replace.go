@@ -63,7 +63,10 @@ func (r *Roster) Place(key wire.Key) (Place, bool) {
 }
 
 func (d *draft) keepPlace(place Place) {
-	all := slices.DeleteFunc(slices.Clone(d.settings.Places), func(p *Place) bool { return p.Key == place.Key })
+	all, same := d.settings.Places, func(p *Place) bool { return p.Key == place.Key }
+	if !d.ownsPlaces || slices.ContainsFunc(all, same) {
+		all, d.ownsPlaces = slices.DeleteFunc(slices.Clone(all), same), true
+	}
 	alike, room := func(*Place) bool { return true }, MaxPlaces
 	if d.mergesExactly() {
 		inherited := place.hasHeir()
@@ -73,8 +76,11 @@ func (d *draft) keepPlace(place Place) {
 	}
 	if lists.Count(all, alike) >= room {
 		oldest := slices.IndexFunc(all, alike)
-		d.keepClosed(all[oldest])
-		all = slices.Delete(all, oldest, oldest+1)
+		if d.keepClosed(all[oldest]); oldest == 0 {
+			all = all[1:]
+		} else {
+			all = slices.Concat(all[:oldest], all[oldest+1:])
+		}
 	}
 	all = append(all, &place)
 	d.settings.Places = all
