@@ -95,6 +95,18 @@ func TestARemovalReachesALightDeviceInTwoPushesHoweverSlowTheAdminsAre(t *testin
 	}
 }
 
+// The order will bring that list.
+func TestALightDeviceIsNotSentAListOfHundredsAhead(t *testing.T) {
+	s := newTieredSite(t)
+	keys, _ := s.crowd()
+	n := chaintest.Child(s.org.Head, s.org.Change(roster.Change{Remove: keys[:300]}))
+	clear(s.lower.received)
+	s.hub.take(s.org.VoteAndOrder(n, s.org.Quorum(n)[:4]...))
+	if s.run(time.Minute, nil); !holds(n)(s.border) || s.lower.received[replica.KindPush]+s.lower.received[replica.KindAnswer] > 0 {
+		t.Errorf("the border lacks the entry, or the light device heard %v", s.lower.received)
+	}
+}
+
 func TestAnAdminAtALightDeviceSeesWhatWaits(t *testing.T) {
 	for _, withholding := range []bool{false, true} {
 		s := newTieredSite(t)

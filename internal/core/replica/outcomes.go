@@ -23,12 +23,18 @@ type outcomes struct {
 func (r *Replica) noteOutcomes(news chain.News) bool {
 	o, signed := &r.outcomes, r.signedAgainst(news.Fresh)
 	nearly := lists.Filter(signed[:min(len(signed), longList)], r.lacksOneSignature) // a long list's first keys stand for the rest
+	if len(signed) > longList && goesWithItsOrder(len(lists.Set(signed))) {
+		nearly = nil
+	}
 	signed = append(nearly, lists.Filter(signed, r.bearsOnSuspensions)...)
 	if o.signed = append(o.signed, signed...); o.first == 0 && len(news.Accepted) > 0 {
 		o.first = news.Accepted[0].Header.Position
 	}
 	return len(news.Accepted)+len(signed)+len(news.Fresh.Removals) > 0
 }
+
+// goesWithItsOrder reports whether a list of so many keys is long, and yet fits the order's datagrams. To fetch it sooner would only cost a pull.
+func goesWithItsOrder(keys int) bool { return keys > longList && keys <= briefKeys }
 
 // bearsOnSuspensions reports whether the signatures against a key help to decide who is suspended. One that
 // suspends nobody still uses up its admin's share, and so may release another device.

@@ -20,8 +20,8 @@ import (
 // A packed datagram that it cannot read is as good as lost, and the repair is not packed.
 
 const (
-	// maxBrief is the largest packed order that goes in datagrams. It holds about 500 keys.
-	maxBrief = 2400
+	// maxBrief is the largest packed order that goes in datagrams. It holds about 500 keys, and briefKeys with a long reason.
+	maxBrief, briefKeys = 2400, 400
 )
 
 type packing struct {
