@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
 func TestAGatewayAmongAThousandCanReadItsNotice(t *testing.T) {
@@ -49,5 +50,22 @@ func TestAHubThatPassedARemovalByCheckpointHasItsNotice(t *testing.T) {
 	}
 	if _ = removed.hear(hub.key, notice); !removed.view.IsBarred(removed.key) {
 		t.Error("the gateway does not know of its removal")
+	}
+}
+
+// The log is too long for one call to read.
+func TestAHubThatSawARemovalKnowsAtOnceWhoWasNoGateway(t *testing.T) {
+	m := newMesh(t, 4, 4)
+	m.org.Fill(300, 0)
+	hub := m.start(gateway(1))
+	hub.take(records(m.org.Append(m.org.Remove(laptop(2, 2)))))
+	hub.take(records(m.org.Append(m.org.Change(roster.Change{Remove: []wire.Key{m.org.Key(laptop(2, 1)), m.org.Key(gateway(2))}}))))
+	if was, sure := hub.EverGateway(m.org.Key(laptop(2, 1))); was || !sure {
+		t.Errorf("a laptop was a gateway: %v; sure: %v", was, sure)
+	}
+	for _, name := range []string{gateway(2), laptop(2, 2)} { // it began to follow only after the second
+		if was, sure := hub.EverGateway(m.org.Key(name)); !was && sure {
+			t.Errorf("it is sure that %s was no gateway", name)
+		}
 	}
 }

@@ -81,15 +81,17 @@ func (v *vouching) removedUnbarred(barred []wire.Key) (keys []wire.Key) {
 	}
 	v.removed, v.jumped = nil, false
 	return lists.Filter(candidates, func(key wire.Key) bool {
+		if lists.Has(barred, key) {
+			return false
+		}
 		_, removed := is.Removed(key)
-		_, member := was.Member(key)
-		_, known := slices.BinarySearchFunc(barred, key, wire.Key.Compare)
-		return removed && member && !known
+		return removed && was.Has(key)
 	})
 }
 
-// noteRemovals gathers what removedUnbarred is to look at.
+// noteRemovals gathers what removedUnbarred and EverGateway are to look at.
 func (v *vouching) noteRemovals(news chain.News) {
+	v.r.pastGateways.seen.follow(v.r.self, news, v.r.ledger.Roster())
 	for _, n := range news.Accepted {
 		v.removed = append(v.removed, n.Removes...)
 	}

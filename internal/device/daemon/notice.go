@@ -8,8 +8,12 @@ import (
 
 // notice returns what tells a removed gateway of its removal, or nil.
 func (d *Daemon) notice(gateway wire.Key) []byte {
-	d.everGateway(gateway)
-	body, _ := ask(d, func(r *replica.Replica, _ clock.Time) ([]byte, error) { return r.Notice(gateway) }) // another member will answer
+	find := func(r *replica.Replica, _ clock.Time) ([]byte, error) { return r.Notice(gateway) }
+	body, _ := ask(d, find) // another member will answer
+	if body == nil {
+		d.everGateway(gateway)
+		body, _ = ask(d, find)
+	}
 	if body == nil {
 		return nil
 	}
