@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
 )
 
 func TestAHubsLinksShareOneWindow(t *testing.T) {
@@ -48,5 +50,43 @@ func TestAHubsLinksShareOneWindow(t *testing.T) {
 	}
 	if !all[0].MayWrite(w.Now(), hub.key, chunk) {
 		t.Error("a device that is no hub had to wait")
+	}
+}
+
+// roundTrips counts those that a hub needs to write 8 kB to each of 1,000 callers.
+func roundTrips(hub *device, now time.Duration) (trips int) {
+	var waiting []wire.Key
+	for i := range 1000 {
+		waiting = append(waiting, wire.Key{1, byte(i), byte(i >> 8)})
+	}
+	for ; len(waiting) > 0; trips++ {
+		let := lists.Filter(waiting, func(to wire.Key) bool { return hub.MayWrite(now, to, 8000) })
+		for _, to := range let {
+			hub.Received(now, to)
+		}
+		waiting = waiting[len(let):]
+	}
+	return trips
+}
+
+func TestAWideHubWritesToAThousandCallersInAFewRoundTrips(t *testing.T) {
+	w, _ := roamers(t, 1, 1)
+	hub := w.devices[0]
+	around := hub.ev.Around
+	around.Uplinks = map[wire.Key]directory.Kbits{hub.key: 1_000_000}
+	hub.Survey(w.Now(), around)
+	if trips := roundTrips(hub, w.Now()); trips > 4 {
+		t.Errorf("it took %d", trips)
+	}
+}
+
+func TestAHubsCallersDoNotKeepAnEntryFromAnotherHub(t *testing.T) {
+	w, all := roamers(t, 2, 10)
+	hub, other := w.devices[0], w.devices[1]
+	if let := lists.Filter(all, func(d *device) bool { return hub.MayWrite(w.Now(), d.key, 8000) }); len(let) == len(all) {
+		t.Fatal("no caller had to wait")
+	}
+	if !hub.MayWrite(w.Now(), other.key, 8000) {
+		t.Error("the other hub had to wait")
 	}
 }

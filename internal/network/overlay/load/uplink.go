@@ -242,7 +242,7 @@ func (u *Uplink) MayWrite(now time.Duration, to wire.Key, bytes int) bool {
 	case !u.hubs.HasSelf(), u.ev.Near(to):
 		return true
 	case !u.isThin():
-		return u.window.take(now, to, bytes, windowFor(cmp.Or(u.ev.Around.Uplinks[u.ev.View.Self], directory.UsualUplink)))
+		return u.window.take(now, to, u.hubs.Has(to), bytes, windowFor(cmp.Or(u.ev.Around.Uplinks[u.ev.View.Self], directory.UsualUplink)))
 	}
 	if now < u.wroteAt+timing.Grain { // the last write may not have left yet
 		return false

@@ -12,8 +12,8 @@ import (
 const (
 	// A window grows to what the uplink carries in windowTime, and at least to leastWindow bytes.
 	windowTime, leastWindow = 80 * time.Millisecond, 32 << 10
-	// It starts from firstWindow, and again once no link has written for restartAfter.
-	firstWindow, restartAfter = 8000, 2 * time.Second
+	// It starts from one part in firstPart of that, and at least from firstWindow. It does so again once no link has written for restartAfter.
+	firstPart, firstWindow, restartAfter = 32, 8000, 2 * time.Second
 	// Writes of up to smallWrite bytes never wait, and nor do those of the only link that has any in flight.
 	smallWrite = 256
 	// A write that nothing has followed for lostAfter gives up its room.
@@ -27,6 +27,7 @@ const (
 // The pace is thus the uplink's own, even if that is much slower than the hub was told. Orders and checks never wait.
 //
 // The window starts small and grows with each acknowledgement that has met no queue. So an order has the uplink to itself before its entry follows.
+// Once leastWindow bytes have met none, the uplink is not thin, and the window triples in each round trip.
 type window struct {
 	flights map[wire.Key]flight
 	// bytes are in flight, and size may be.
@@ -47,17 +48,21 @@ func windowFor(uplink directory.Kbits) int {
 }
 
 // take reports whether there is room for a write, and counts it if so. The second half of the room is for links that have nothing in flight.
-func (w *window) take(now time.Duration, to wire.Key, bytes, most int) bool {
+// A write to another hub has some room of its own, since all that hub's callers wait for it.
+func (w *window) take(now time.Duration, to wire.Key, toHub bool, bytes, most int) bool {
 	if bytes <= smallWrite {
 		return true
 	}
 	if w.size == 0 || now-w.usedAt > restartAfter {
-		w.size, w.quickest = firstWindow, 0
+		w.size, w.quickest = max(firstWindow, most/firstPart), 0
 	}
 	w.size, w.usedAt = min(w.size, most), now
 	room := w.size
 	if w.bytes >= room/2 {
 		w.expire(now)
+	}
+	if toHub {
+		room += min(room, leastWindow)
 	}
 	own := w.flights[to].bytes
 	if own > 0 {
@@ -91,9 +96,17 @@ func (w *window) release(now time.Duration, from wire.Key) bool {
 	}
 	took := now - f.at
 	if w.quickest = min(took, cmp.Or(w.quickest, took)); took < w.quickest+queueDelay {
-		w.size += f.bytes / 2
+		w.size += w.growth(f.bytes)
 	}
 	w.bytes -= f.bytes
 	delete(w.flights, from)
 	return true
+}
+
+// growth is what an acknowledgement of some bytes adds to the window.
+func (w *window) growth(bytes int) int {
+	if w.size < leastWindow {
+		return bytes / 2
+	}
+	return 2 * bytes
 }
