@@ -130,7 +130,11 @@ func (r *Replica) review(links ...*link) {
 		}
 		l.member, l.admitted, l.voucher = syncs, known, r.ledger.Roster().Authority().IsVoucher(l.peer)
 	}
+	feed := r.feed
 	follows := r.chooseFeed()
+	if r.feed != feed {
+		r.fedAt = 0
+	}
 	for _, l := range r.links {
 		if follow := l.member && follows(l); follow != l.following || slices.Contains(gained, l) {
 			l.following = follow
@@ -145,12 +149,16 @@ func (r *Replica) review(links ...*link) {
 // chooseFeed decides whom to follow. Vouchers follow each other, and any other
 // device follows its nearest voucher alone, so that it receives each object
 // once. Below the top tier of a large site, one device in the tier above takes
-// that voucher's place. A device with neither follows every neighbour.
+// that voucher's place. A device with neither follows every neighbour. A silent peer counts only if all are.
 func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	ros := r.ledger.Roster()
 	isVoucher := ros.Authority().IsVoucher
 	var vouchers, above []wire.Key
-	for _, l := range r.links {
+	links := r.links
+	if !isVoucher(r.self) && slices.ContainsFunc(links, r.isLive) {
+		links = lists.Filter(links, r.isLive)
+	}
+	for _, l := range links {
 		if l.admitted && l.voucher {
 			vouchers = append(vouchers, l.peer)
 		}
@@ -164,10 +172,10 @@ func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	}
 	if len(vouchers) == 0 {
 		r.feed = wire.Key{}
-		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.admitted }); i >= 0 {
-			r.feed = r.links[i].peer
+		if i := slices.IndexFunc(links, func(l *link) bool { return l.admitted }); i >= 0 {
+			r.feed = links[i].peer
 		}
-		return func(*link) bool { return true }
+		return func(l *link) bool { return len(links) == len(r.links) || !r.isSilent(l) }
 	}
 	if len(vouchers) > 1 {
 		vouchers = ros.AnchorsAmong(r.self, r.answering(vouchers))
@@ -180,6 +188,14 @@ func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	}
 	return func(l *link) bool { return l.peer == r.feed }
 }
+
+// isSilent reports whether a link's peer has stopped answering checks.
+func (r *Replica) isSilent(l *link) bool {
+	return r.v.around != nil && slices.Contains(r.v.around.Silent, l.peer)
+}
+
+// isLive reports whether a link leads to a member that has not.
+func (r *Replica) isLive(l *link) bool { return l.admitted && !r.isSilent(l) }
 
 // answering returns those of some peers that are sources and answer, or all if none does. A link outlasts its hub by 10 s or more.
 func (r *Replica) answering(peers []wire.Key) []wire.Key {

@@ -124,7 +124,7 @@ func (r *Replica) fetchFrom(members bool) {
 			r.prolong(l)
 		}
 		if l.asked && !l.late {
-			if !r.due(l.sentAt + l.patience) {
+			if !r.isSilent(l) && !r.due(l.sentAt+l.patience) {
 				return
 			}
 			l.late = true

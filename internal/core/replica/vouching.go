@@ -197,11 +197,18 @@ func (r *Replica) Survey(now clock.Time, s lease.Surroundings) {
 	if r.v.around = &s; r.v.keeper != nil {
 		r.v.keeper.Moved()
 	}
-	if was != nil && (!slices.Equal(was.Above, s.Above) || r.soleFeed && !slices.Equal(was.Sources, s.Sources)) {
+	if was != nil && r.bearsOnFeed(was, &s) {
 		r.reviewLinks()
 	}
 	r.v.soon()
 	r.finish()
+}
+
+func (r *Replica) bearsOnFeed(was, is *lease.Surroundings) bool {
+	if !slices.Equal(was.Silent, is.Silent) && !r.ledger.Roster().Authority().IsVoucher(r.self) {
+		return true
+	}
+	return !slices.Equal(was.Above, is.Above) || r.soleFeed && !slices.Equal(was.Sources, is.Sources)
 }
 
 // surroundings returns the last survey. With none, it takes every voucher for a hub, and

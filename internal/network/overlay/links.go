@@ -38,7 +38,7 @@ func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundi
 		nearby = lists.Without(nearby, l.Silent)
 	}
 	return lease.Surroundings{
-		Sources: l.Sources, Followers: l.Followers, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
+		Sources: l.Sources, Followers: l.Followers, Silent: l.Silent, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
 		Tier: l.Tier, Above: l.Above, Congested: l.Congested,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
