@@ -155,6 +155,7 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate) {
 		l.unreadable = 0
 	}
 	l.stage.trim(n.Header.Position)
+	l.trimStepsAhead()
 	l.reviewWords()
 	l.reviewDates()
 	l.reviewJudges()

@@ -19,6 +19,7 @@ const (
 	stateKey    = "ch"
 	lockKey     = "ck"
 	keepsAllKey = "cv"
+	aheadKey    = "cg"
 	nodePrefix  = "cn"
 	orderPrefix = "co"
 	barPrefix   = "cb"
@@ -250,6 +251,7 @@ func (l *Ledger) openPending() error {
 	}
 	l.reviewDates()
 	l.reviewJudges()
+	l.openStepsAhead()
 	for _, c := range readAll[RemovalCertificate](&l.disk, certificatePrefix) {
 		l.fileCertificate(l.weigh(c, c.ID()))
 	}

@@ -252,7 +252,7 @@ func (l *Ledger) addRest(b *Bundle, v *verdict) {
 	if behind {
 		l.addOrders(b, v)
 	}
-	each(v, b.Locks, l.addLock)
+	each(v, b.Locks, l.addAnyLock)
 	each(v, lists.Filter(b.Proofs, func(p Proof) bool { return !serving.isAdmin(p.Admin) }), addProof)
 }
 

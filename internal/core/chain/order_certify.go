@@ -209,6 +209,7 @@ func (l *Ledger) addRemoval(c RemovalCertificate) error {
 		return err
 	}
 	if l.uphold(c); l.isAhead(c) { // the few of its signers that the head knows would look like an order that waits
+		l.keepStepsFor(c)
 		return nil
 	}
 	// Its approvals count by themselves too: against the other keys on their lists, or if its authority is closed before it is logged.

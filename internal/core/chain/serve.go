@@ -196,7 +196,7 @@ func (l *Ledger) Snapshot() Bundle {
 	if l.Empty() {
 		return l.bundle()
 	}
-	b := l.pendingAtHead()
+	b := l.pendingForFile()
 	b.Records = append(b.Records, l.Untraced()...)
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
 	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
@@ -223,7 +223,7 @@ func (l *Ledger) Salvage() Bundle {
 		Steps: slices.Collect(l.steps(0)), Head: &head, Manifest: l.Roster().Manifest(), Parts: l.Roster().AllParts(),
 		Trail: Trail{From: head.Entry.Header.Position, Frontier: l.head.earlier},
 	}
-	rest := l.pendingAtHead()
+	rest := l.pendingForFile()
 	b.Removals = rest.Removals
 	b.Orders, b.Locks, b.Proofs, b.Withdrawals = rest.Orders, rest.Locks, rest.Proofs, rest.Withdrawals
 	for _, n := range l.nodes {

@@ -29,6 +29,8 @@ type stepBook struct {
 	// last is the newest one's authority, and seated the position since which that has had the same sealers.
 	last   *roster.Authority
 	seated uint64
+	// ahead holds the verified ones above the head that some certificate rests on.
+	ahead []Step
 }
 
 func (b *stepBook) add(s Step) {

@@ -257,31 +257,51 @@ func TestAGatewayPassesOnTheStepsThatAnOrderNeeds(t *testing.T) {
 	m.await("the site bars the key", time.Second, every(func(d *device) bool { return d.view.IsBarred(stolen[0]) }, site...))
 }
 
-// Until its checkpoint is whole, the gateway holds the new admins' entries only in memory, and puts them in no file.
-func TestKnownIssueABarByUnheardOfAdminsIsInNoFileAndIsNotPassedOnAfterARestart(t *testing.T) {
-	m := newMesh(t, 4, 2)
-	gw, byFile, byLink := m.start(gateway(1)), m.start(laptop(1, 1)), m.start(laptop(3, 1))
-	hub := m.start(gateway(2))
-	m.tamper = func(from, to *device, body []byte) []byte {
-		if from == hub || to == hub {
-			return nil
+// The gateway has the new admins' entries and their order, and then loses its uplink.
+func TestABarByUnheardOfAdminsTravelsByFileAndAfterARestart(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		m := newMesh(t, 4, 3)
+		gw, byLink, hub := m.start(gateway(1)), m.start(laptop(1, 1)), m.start(gateway(2))
+		byFile, besideFile := m.start(gateway(3)), m.start(laptop(3, 1))
+		sites := map[*device]int{gw: 1, byLink: 1, hub: 2, byFile: 3, besideFile: 3}
+		m.tamper = func(from, to *device, body []byte) []byte {
+			if sites[from] != sites[to] {
+				return nil
+			}
+			return body
 		}
-		return body
-	}
-	m.replaceAdmins(hub)
-	stolen := m.org.Key(laptop(2, 1))
-	m.decide(hub, []wire.Key{stolen})
-	gw.take(chain.Bundle{Checkpoint: hub.Ledger().StepsToAdmins(1)})
-	if err := gw.hear(hub.key, hub.urgent[len(hub.urgent)-1].Body); err != nil || !gw.view.IsBarred(stolen) {
-		t.Fatalf("the gateway has not barred the key: %v", err)
-	}
-	if _, _ = byFile.try(gw.Ledger().Export(false)); byFile.view.IsBarred(stolen) { // the rest of the file is a repeat
-		t.Error("the known issue is gone: a file brings the bar")
-	}
-	gw.sync()
-	gw.crash()
-	gw.boot()
-	if m.link(byLink, gw); m.run(time.Minute, func() bool { return byLink.view.IsBarred(stolen) }) {
-		t.Error("the known issue is gone: a restarted gateway passes the bar on")
+		m.link(byFile, besideFile)
+		m.replaceAdmins(hub)
+		stolen := m.org.Key(laptop(2, 1))
+		bars := func(d *device) bool { return d.view.IsBarred(stolen) }
+		m.decide(hub, []wire.Key{stolen})
+		gw.take(chain.Bundle{Checkpoint: hub.Ledger().StepsToAdmins(1)})
+		if err := gw.hear(hub.key, hub.urgent[len(hub.urgent)-1].Body); err != nil || !bars(gw) {
+			t.Fatalf("the gateway has not barred the key: %v", err)
+		}
+		if restart {
+			gw.sync()
+			gw.crash()
+			gw.boot()
+		}
+		for _, b := range []chain.Bundle{gw.Ledger().Snapshot(), gw.Ledger().Salvage()} {
+			if tool, err := chain.Load(b, m.org.Scope.Scheme); err != nil || !tool.Barred(stolen) || len(tool.Signed(stolen)) == 0 {
+				t.Errorf("a tool does not see the removal: %v", err)
+			}
+		}
+		if _, err := byFile.try(gw.Ledger().Export(false)); err != nil || !bars(byFile) {
+			t.Errorf("a file does not bring the bar: %v", err)
+		}
+		m.await("the file's reader passes the bar on", time.Second, every(bars, besideFile))
+		m.link(byLink, gw)
+		m.await("the gateway passes the bar on", time.Second, every(bars, byLink))
+		m.tamper = nil
+		m.link(gw, hub)
+		m.await("the gateway catches up", time.Minute, every((*device).atHead, gw))
+		gw.sync()
+		gw.crash()
+		if gw.boot(); gw.Ledger().StepsAhead() != nil || gw.Ledger().Wants() {
+			t.Error("the steps have outlived their use")
+		}
 	}
 }

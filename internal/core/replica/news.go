@@ -30,6 +30,7 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	}
 	r.reportProgress()
 	r.noteCheckpointBars(news)
+	r.pieces.include(r.ledger)
 	if len(news.Urgent.Removals) > 0 && r.progress.target > 0 && r.pieces.haveSteps() { // before the orders, which may be by admins that only those name
 		r.passPiecesOn(from)
 	}

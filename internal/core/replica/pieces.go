@@ -20,6 +20,32 @@ type pieces struct {
 // onlyAdmins reports whether no more has come than goes ahead of a peer's orders.
 func (p *pieces) onlyAdmins() bool { return len(p.taken) == 1 && p.taken[0].Head == nil }
 
+// include adds the steps that the ledger's certificates rest on, if they came from a file or the disk and so in no piece.
+func (p *pieces) include(l *chain.Ledger) {
+	ahead := l.StepsAhead()
+	if target, _ := l.Progress(); ahead == nil || target == 0 {
+		return
+	}
+	last := ahead.Steps[len(ahead.Steps)-1].Header.Position
+	reaches := func(c *chain.Checkpoint) bool {
+		return len(c.Steps) > 0 && c.Steps[len(c.Steps)-1].Header.Position >= last
+	}
+	if !slices.ContainsFunc(p.taken, reaches) {
+		p.taken = append(p.taken, ahead)
+	}
+}
+
+// resume starts with the stored steps, which are due to every neighbour.
+func (p *pieces) resume(l *chain.Ledger) {
+	p.include(l)
+	p.proving = len(p.taken)
+}
+
+// proveMembers reports whether a piece that has been passed on holds more than steps.
+func (p *pieces) proveMembers() bool {
+	return slices.ContainsFunc(p.taken[:p.proving], func(c *chain.Checkpoint) bool { return c.Head != nil })
+}
+
 // keepPiece follows the adding of a bundle whose checkpoint, if any, is c. advanced says that c brought something new.
 func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, news chain.News) {
 	p := &r.pieces
@@ -33,7 +59,7 @@ func (r *Replica) keepPiece(from wire.Key, c *chain.Checkpoint, advanced bool, n
 		return
 	}
 	p.taken = append(p.taken, c)
-	barredBeforeRestart := p.proving == 0 && c.Head != nil && len(r.ledger.BarredKeys()) > len(r.ledger.Unlogged())
+	barredBeforeRestart := !p.proveMembers() && c.Head != nil && len(r.ledger.BarredKeys()) > len(r.ledger.Unlogged())
 	if onlySteps := c.Head == nil; len(news.Barred) == 0 && !barredBeforeRestart && !onlySteps {
 		return
 	}

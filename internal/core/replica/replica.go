@@ -125,6 +125,7 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r.refreshMembers()
 	r.reviewLists()
 	r.reviewUntold()
+	r.pieces.resume(r.ledger)
 	// Devices that start together compare at different moments.
 	r.digestAt = now.Boot + DigestEvery*time.Duration(r.self[0])/256
 	if err := openVouching(r); err != nil {
