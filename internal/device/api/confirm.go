@@ -16,6 +16,8 @@ const (
 	AtSite Circle = "site"
 	// Elsewhere is a device at another site, if the mesh has one.
 	Elsewhere Circle = "elsewhere"
+	// Everywhere is every other daemon. It takes a Report, and the admin's socket.
+	Everywhere Circle = "everywhere"
 )
 
 // News is something that this device holds, and the circle that should hold it too.

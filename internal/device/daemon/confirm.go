@@ -54,6 +54,10 @@ func (v vicinity) witnesses(n api.News) (witnesses, error) {
 		return v.gateways(), nil
 	case api.Elsewhere:
 		return v.elsewhere(), nil
+	case api.Everywhere:
+		if all := v.daemons(func(*roster.Member) bool { return true }); n.Report != (wire.Hash{}) {
+			return witnesses{all, len(all)}, nil
+		}
 	}
 	return witnesses{}, fmt.Errorf("%w: no devices are called %.20q", wire.ErrMalformed, n.At)
 }
@@ -147,6 +151,8 @@ func (d *Daemon) Confirm(ctx context.Context, n api.News) (bool, error) {
 		return err == nil, err
 	case d.mesh == nil || len(w.keys) < w.needs:
 		return false, nil
+	case n.At == api.Everywhere:
+		return d.reportChecks.askAll(ctx, reportState{n.Report, n.Closed}, w.keys), nil
 	case n.Report != wire.Hash{}:
 		return d.reportChecks.ask(ctx, reportState{n.Report, n.Closed}, w), nil
 	}

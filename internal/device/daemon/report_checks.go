@@ -32,6 +32,7 @@ func (s reportState) datagram(first byte) []byte {
 const (
 	// A device answers reportAnswers questions a second.
 	reportAnswers = 50
+	askedAtOnce   = 32
 	askAgainAfter = 250 * time.Millisecond
 )
 
@@ -71,6 +72,16 @@ func (c *reportChecks) ask(ctx context.Context, report reportState, w witnesses)
 	defer c.mu.Unlock()
 	c.open = slices.DeleteFunc(c.open, func(other *reportCheck) bool { return other == check })
 	return check.lacks <= 0
+}
+
+// askAll reports whether every one of some devices does. It asks a few at a time, and none after the first that is silent.
+func (c *reportChecks) askAll(ctx context.Context, report reportState, keys []wire.Key) bool {
+	for some := range slices.Chunk(keys, askedAtOnce) {
+		if !c.ask(ctx, report, witnesses{some, len(some)}) {
+			return false
+		}
+	}
+	return true
 }
 
 // receive takes a question or an answer. It runs on the port's reader, so it never waits for the replica.

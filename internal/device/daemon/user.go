@@ -170,6 +170,9 @@ func (r *reception) Confirm(ctx context.Context, n api.News) (bool, error) {
 	if !r.checks.Allow() {
 		return false, errCrowded
 	}
+	if n.At == api.Everywhere {
+		return false, fmt.Errorf("%w: asking every device takes %s", wire.ErrOversized, api.Elevation)
+	}
 	return r.daemon.Confirm(ctx, n)
 }
 

@@ -111,8 +111,8 @@ func (s *sitting) endRequest(ctx context.Context, r delegation.Request) error {
 	} else if still, _ := requestsAmong(requests.Open, []string{id.String()}); len(still) > 0 {
 		return withNext(fmt.Errorf("this device's daemon has not ended request %s", id.Short()), "restart it with this release")
 	}
-	s.track(outcome.Subject{ID: id, From: s.began + 1, Rejected: true, Report: true, Request: true})
-	s.notef("Ended request %s here. Agents that this does not reach, as on daemons of release 9ee9c0cb, can still land it if they are a quorum.", id.Short())
+	s.track(outcome.Subject{ID: id, Change: *r.Change, From: s.began + 1, Rejected: true, Request: true})
+	s.notef("Ended request %s here. Agents that this does not reach, as on daemons of release 9ee9c0cb, can still land it if they are a quorum. --wait tells when none can.", id.Short())
 	for _, key := range lists.Filter(r.Change.Remove, s.ledger.Barred) {
 		s.notef("But %s is cut off already, and stays so.", s.ledger.Roster().Label(key))
 	}

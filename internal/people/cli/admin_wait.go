@@ -133,6 +133,10 @@ func (f *followUp) stillOpen(s *sitting) error {
 	for i, c := range f.report.Changes {
 		switch c.Stage {
 		case outcome.Unconfirmed:
+			if time.Now().Before(c.OpenUntil) {
+				return withNext(fmt.Errorf("request %s is ended here, but some daemon has not confirmed that, and agents there can approve it until %s", c.ID, c.OpenUntil.UTC().Format(time.RFC3339)),
+					"look at 'qmesh log' then, or stop the delegate now with 'qmesh delegate remove %s'", s.subjects[i].Change.Warrant.Name)
+			}
 			return withNext(fmt.Errorf("%s is %s on this device, but too few others have confirmed that", c.ID, c.Here),
 				"run this again at a connected device, or carry the signatures there with 'qmesh export FILE'")
 		case outcome.Unknown:

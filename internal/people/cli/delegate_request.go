@@ -169,7 +169,8 @@ func (s *sitting) followRequest(ctx context.Context, r delegation.Request) error
 func (s *sitting) askAgain(ctx context.Context, r outcome.Report) (taken bool) {
 	for i, c := range r.Changes {
 		request := &s.subjects[i].Change
-		if c.Here != outcome.Dropped || !s.delegated() || request.Warrant == nil || time.Since(time.UnixMilli(request.Made)) > roster.RequestLifetime {
+		lost := c.Here == outcome.Dropped && !s.subjects[i].Rejected
+		if !lost || !s.delegated() || request.Warrant == nil || time.Since(time.UnixMilli(request.Made)) > roster.RequestLifetime {
 			continue
 		}
 		err := s.svc.Request(ctx, delegation.Request{Change: request, Tally: chain.Tally{Change: c.Hash}})

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -31,7 +32,7 @@ type Subject struct {
 	Rejected bool
 	// Report means that it is a report, which the command has dismissed.
 	Report bool
-	// Request means that what it has dismissed is a delegate's request instead.
+	// Request means that it is a delegate's request, which the command has ended outside the queue.
 	Request bool
 }
 
@@ -71,8 +72,21 @@ type Change struct {
 	// removed holds the keys that it cuts off.
 	removed []wire.Key
 	report  bool
-	// request is confirmed only by a voucher that holds its dismissal, which none of release 9ee9c0cb does.
-	request bool
+	// OpenUntil is set for a request that was ended. Until then, agents at a daemon that has not heard of that can approve it.
+	OpenUntil time.Time `json:"-"`
+}
+
+// clockSlack allows for agents whose clocks are slow.
+const clockSlack = time.Minute
+
+// mayStillBeApproved reports whether it is a request that has not lapsed, and of whose end some daemon has not said that it knows.
+// Agents can run at any daemon, and one of release 9ee9c0cb never learns of that end.
+func (c Change) mayStillBeApproved(ctx context.Context, others api.Confirmer) bool {
+	if !time.Now().Before(c.OpenUntil) {
+		return false
+	}
+	known, _ := others.Confirm(ctx, api.News{At: api.Everywhere, Report: c.Hash})
+	return !known
 }
 
 // A State sums a command up.
@@ -116,10 +130,12 @@ type Facts struct {
 // may bring news, so read the Facts again. A question that fails has had no answer.
 func Confirm(ctx context.Context, others api.Confirmer, r Report) map[wire.Hash]Stage {
 	confirmed := map[wire.Hash]Stage{}
+	inDoubt := slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Stage == Unconfirmed && c.mayStillBeApproved(ctx, others) })
 	for _, dropped := range []bool{false, true} {
 		news, stages := api.News{At: api.AtVouchers}, map[wire.Hash]Stage{}
 		for _, c := range r.Changes {
-			if c.Stage != Unconfirmed || c.report || dropped != (c.Here == Dropped) {
+			unready := c.report || inDoubt && !c.OpenUntil.IsZero()
+			if c.Stage != Unconfirmed || unready || dropped != (c.Here == Dropped) {
 				continue
 			}
 			if stages[c.Hash] = c.Here; !dropped {
@@ -137,7 +153,7 @@ func Confirm(ctx context.Context, others api.Confirmer, r Report) map[wire.Hash]
 		if c.Stage != Unconfirmed || !c.report {
 			continue
 		}
-		if yes, _ := others.Confirm(ctx, api.News{At: api.AtVouchers, Report: c.Hash, Closed: !c.request}); !yes {
+		if yes, _ := others.Confirm(ctx, api.News{At: api.AtVouchers, Report: c.Hash, Closed: true}); !yes {
 			break // and so would the next be, seconds later
 		}
 		confirmed[c.Hash] = c.Here
@@ -192,9 +208,11 @@ func (f Facts) needsWord(s Subject, c Change) bool {
 
 // progress goes by this device alone. Listed returns what waits there for every admin.
 func (f Facts) progress(s Subject, listed func() []signer.Item) Change {
-	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove, report: s.Report, request: s.Request}
+	c := Change{ID: s.ID.Short(), Hash: s.ID, Stage: Dropped, removed: s.Change.Remove, report: s.Report}
 	if s.Report {
 		return c
+	} else if s.Request {
+		c.OpenUntil = s.Change.Proposed().Add(roster.RequestLifetime + clockSlack)
 	}
 	for _, e := range f.Entries {
 		if i := slices.IndexFunc(e.Changes, func(logged api.Change) bool { return logged.ID == s.ID }); i >= 0 {

@@ -3,6 +3,7 @@ package outcome
 import (
 	"context"
 	"testing"
+	"time"
 
 	"qmesh/internal/core/actions"
 	"qmesh/internal/core/chain"
@@ -42,6 +43,11 @@ type vouchers bool
 func (v vouchers) Confirm(context.Context, api.News) (bool, error) { return bool(v), nil }
 
 func want(t *testing.T, f Facts, s Subject, others vouchers, stage Stage, state State) {
+	t.Helper()
+	wantAmong(t, f, s, others, stage, state)
+}
+
+func wantAmong(t *testing.T, f Facts, s Subject, others api.Confirmer, stage Stage, state State) {
 	t.Helper()
 	f.Confirmed = Confirm(t.Context(), others, f.Judge([]Subject{s}))
 	if r := f.Judge([]Subject{s}); r.Changes[0].Stage != stage || r.State != state {
@@ -85,6 +91,29 @@ func TestARejectionIsDoneOnlyOnTheWordOfOthers(t *testing.T) {
 	grant.Rejected = true
 	want(t, s.facts(), grant, false, Unconfirmed, Pending)
 	want(t, s.facts(), grant, true, Dropped, Done)
+}
+
+// onlyVouchers is a mesh in which some other daemon is off, or of a release that does not hear of a request's end.
+type onlyVouchers struct{}
+
+func (onlyVouchers) Confirm(_ context.Context, n api.News) (bool, error) {
+	return n.At == api.AtVouchers, nil
+}
+
+func TestARequestIsEndedOnlyOnceNoAgentCanApproveIt(t *testing.T) {
+	s := newStory()
+	request := s.subject(s.Add(chaintest.Device{Name: "vendor", Networks: []string{"clinic-1"}}))
+	request.Rejected, request.Request, request.Change.Made = true, true, time.Now().UnixMilli()
+	wantAmong(t, s.facts(), request, onlyVouchers{}, Unconfirmed, Pending)
+	want(t, s.facts(), request, true, Dropped, Done)
+
+	request.Change.Made = time.Now().Add(-2 * roster.RequestLifetime).UnixMilli()
+	wantAmong(t, s.facts(), request, onlyVouchers{}, Dropped, Done)
+	want(t, s.facts(), request, false, Unconfirmed, Pending)
+
+	s.log(request.Change)
+	request.ID = s.entries[0].Changes[0].ID
+	want(t, s.facts(), request, true, Accepted, Failed)
 }
 
 func TestAChangeIsAcceptedOnlyIfTheLogDidAllThatItAsked(t *testing.T) {
