@@ -254,6 +254,15 @@ func (s *Session) hasAWayIn(t chain.Tally) bool {
 	return lists.Every(slices.Concat(s.findObstacles(), doubted), func(h *held) bool { return len(s.MayDeny(approvers, h.id)) > len(a.Admins)-a.K })
 }
 
+// AheadOfRevoking returns the requests in the queue that revoking some delegates comes too late for. It leaves out the removals that are in force.
+func (s *Session) AheadOfRevoking(delegates []wire.Key) []Item {
+	return lists.Filter(s.Survey().Waiting, func(item Item) bool {
+		c := item.Change()
+		inForce := c.OnlyAsksToRemove() && lists.Every(c.Remove, s.Ledger.Barred)
+		return c.Warrant != nil && slices.Contains(delegates, c.Warrant.Key) && !inForce
+	})
+}
+
 // NeedsNoAdmin reports whether an item is one that agents are landing for a delegate.
 func (i Item) NeedsNoAdmin(l *chain.Ledger) bool {
 	c := i.Change()

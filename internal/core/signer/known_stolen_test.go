@@ -10,28 +10,31 @@ import (
 	"qmesh/internal/core/signer"
 )
 
-// These are expected to fail: each passes while its bug shows.
-
-// The log keeps the order of its queue, so a revocation cannot overtake a request that is in it.
-func TestKnownIssueAQueuedRequestLandsAheadOfItsRevocation(t *testing.T) {
-	h := newHelpdesk(t, 10)
+// A request that is saved stays ahead of a later revocation. An order is ahead of both.
+func TestARevocationNamesAQueuedRequestAndARemovalKeepsItsDeviceOut(t *testing.T) {
+	h, delegate := newHelpdesk(t, 10), []wire.Key{chaintest.Helpdesk.Public()}
 	h.stalled = true
 	h.ask(h.hire("intruder"))
+	h.ask(h.hire("nurse"))
 	h.serve(everyAgent...)
-	h.enact(roster.Change{Revoke: []wire.Key{chaintest.Helpdesk.Public()}})
-	if h.has("intruder") {
-		t.Fatal("the request did not wait")
+	ahead := h.begin(1, h.mesh).AheadOfRevoking(delegate)
+	if len(ahead) != 2 || len(h.begin(1, h.mesh).AheadOfRevoking([]wire.Key{{1}})) != 0 {
+		t.Fatalf("%d requests are named\n%s", len(ahead), h)
+	}
+	intruder := h.hire("intruder").Add[0].Key
+	h.enact(roster.Change{Revoke: delegate})
+	h.enact(roster.Change{Remove: []wire.Key{intruder}})
+	if h.has("intruder") || !h.mesh.Barred(intruder) {
+		t.Fatalf("the request did not wait, or its device is not barred ahead of it\n%s", h)
 	}
 	h.stalled = false
 	h.serve(everyAgent...)
-	if _, stands := h.mesh.Roster().Delegation(chaintest.Helpdesk.Public()); stands {
-		t.Fatalf("the revocation has not landed\n%s", h)
-	}
-	if !h.has("intruder") {
-		t.Error("the request is void now, so turn this test round and take the issue off the list")
+	if _, stands := h.mesh.Roster().Delegation(delegate[0]); stands || h.has("intruder") || !h.has("nurse") {
+		t.Errorf("the delegation stands, or the wrong devices are in\n%s", h)
 	}
 }
 
+// This is expected to fail: it passes while its bug shows.
 func TestKnownIssueOneKeysRemovalOfAVoucherBlocksThatOfAnother(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	remove := func(stolen bool) error {

@@ -35,6 +35,13 @@ the first signature. The devices that it added stay: see "qmesh delegate digest"
 		all := slices.Concat(s.view.Saved().Delegations(), r.Delegations())
 		c.Secret = &secret.Envelope{} // a delegate knows the group secret of each of its removals
 		c.Revoke, err = parseSet(names, func(name string) (wire.Key, error) { return findDelegate(all, name) })
+		for _, item := range s.view.AheadOfRevoking(c.Revoke) {
+			s.notef("WARNING: request %s is approved already, and lands ahead of this: %s.", item.ID, item.Summary)
+			if added := item.Change().Add; len(added) > 0 {
+				keys := lists.Map(added, func(m roster.Member) string { return m.Key.String() })
+				s.notef("To keep what it adds from ever connecting, run 'qmesh remove %s'.", strings.Join(keys, " "))
+			}
+		}
 		return c, err
 	})
 	return family("delegate", "Let a helpdesk add, edit and remove ordinary devices",
