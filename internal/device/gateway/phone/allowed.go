@@ -24,7 +24,12 @@ type tunnelled struct {
 	// blocks leave out only what the phone cannot do without. A LAN's own route wins over them in such a client, so they
 	// can hold the gateway's address on its LAN, which is a stranger's on another.
 	blocks []netip.Prefix
+	// halved counts the first of the subnets that are also listed in halves. On an iPhone, only a narrower route wins over the Wi-Fi's own.
+	halved int
 }
+
+// mostHalved leaves a QR code room for the other subnets.
+const mostHalved = 16
 
 func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	layout := policy.NewLayout(r, m.Key)
@@ -48,7 +53,7 @@ func tunnelledBy(r *roster.Roster, m *roster.Member, o Options) tunnelled {
 	})
 	t.subnets = slices.Compact(t.subnets)
 	if !o.ForWGQuick {
-		t.endpoints = addressesOf(o.endpoints())
+		t.endpoints, t.halved = addressesOf(o.endpoints()), mostHalved
 	}
 	if o.OwnSubnets {
 		return t
@@ -134,9 +139,20 @@ func cover(subnets []netip.Prefix) (covers []netip.Prefix) {
 	return covers
 }
 
+func halves(p netip.Prefix) []netip.Prefix {
+	if p.IsSingleIP() {
+		return nil
+	}
+	return []netip.Prefix{netip.PrefixFrom(p.Addr(), p.Bits()+1), netip.PrefixFrom(netipx.PrefixLastIP(p), p.Bits()+1).Masked()}
+}
+
 // list names some of the subnets one by one, and covers the rest.
 func (t tunnelled) list(exact int) (list []netip.Prefix) {
-	named := lists.Sorted(slices.Values(t.subnets[:exact]), netipx.ComparePrefix)
+	named := slices.Clone(t.subnets[:exact])
+	for _, subnet := range t.subnets[:min(exact, t.halved)] {
+		named = append(named, halves(subnet)...)
+	}
+	lists.Sort(named, netipx.ComparePrefix)
 	if exact < len(t.subnets) {
 		named = append(lists.Without(cover(t.subnets), named), named...)
 	}

@@ -99,8 +99,27 @@ func ruledOut(t *testing.T, clinic string) *chaintest.Org {
 
 func TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt(t *testing.T) {
 	text, err := config(ruledOut(t, "home").Head.Roster, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "192.0.2.7:1"})
-	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/24"+blocks) {
+	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/24, 192.168.1.0/25, 192.168.1.128/25"+blocks) {
 		t.Errorf("%v\n%s", err, text)
+	}
+}
+
+func TestARoutedSubnetWinsOverAWiFiWithTheSameNumbers(t *testing.T) {
+	wifi := netip.MustParsePrefix("192.168.1.0/24")
+	for _, clinic := range []string{"home", "other"} {
+		text, err := config(ruledOut(t, clinic).Head.Roster, chaintest.TunnelKey(1, "phone"), Options{Endpoint: "10.0.0.2:1"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var narrower netipx.IPSetBuilder
+		for p := range strings.SplitSeq(regexp.MustCompile(`AllowedIPs = (.*)`).FindStringSubmatch(text)[1], ", ") {
+			if route := netip.MustParsePrefix(p); route.Bits() > wifi.Bits() {
+				narrower.AddPrefix(route)
+			}
+		}
+		if wins, _ := narrower.IPSet(); !wins.ContainsPrefix(wifi) {
+			t.Errorf("the Wi-Fi's own route takes some of the subnet of %s:\n%s", clinic, text)
+		}
 	}
 }
 
