@@ -159,8 +159,12 @@ func (n *Node) atHome(self *roster.Member, keys []wire.Key) (count uint32) {
 func (n *Node) takePulse(self *roster.Member, around Surroundings) pulse {
 	length := max(n.authority().Lease, 1)
 	left := min(max(n.view.LeaseEnd-n.now, 0), length)
+	company := slices.Concat(around.Nearby, around.Peers)
+	if n.onBench { // those beside it are no sign of life at the site
+		company = lists.Without(around.Peers, around.Nearby)
+	}
 	return pulse{
-		Up:    n.atHome(self, slices.Concat(around.Nearby, around.Peers, []wire.Key{self.Key})),
+		Up:    n.atHome(self, append(company, self.Key)),
 		Lease: uint8((eighths*left + length - 1) / length), Release: n.cfg.Release,
 	}
 }

@@ -45,6 +45,8 @@ type site struct {
 	standbySpeaks bool
 	// awaited means that a stand-in alone spoke for it in an earlier run.
 	awaited bool
+	// hadBenched means that one of its vouchers was benched when the last run ended.
+	hadBenched bool
 	// earlier is its last word before this voucher was off for too long to know that it has not spoken since.
 	earlier speaker
 	// filesEnd is when the leases end that were last fetched for it in a file, or 0.

@@ -118,6 +118,8 @@ type Expectations struct {
 	Arrived bool `cbor:"4,keyasint,omitzero"`
 	// SiteAddress is its own address on its site's LAN.
 	SiteAddress []byte `cbor:"5,keyasint,omitempty"`
+	// Benched lists the sites whose new gateways wait elsewhere.
+	Benched []string `cbor:"6,keyasint,omitempty"`
 }
 
 // Expectations returns them as of the last Tick. They seldom change.
@@ -129,6 +131,9 @@ func (n *Node) Expectations() Expectations {
 		}
 		if s.paired && s.standbySpeaks {
 			e.Standbys = append(e.Standbys, s.network)
+		}
+		if n.hasBenched(s) {
+			e.Benched = append(e.Benched, s.network)
 		}
 	}
 	return e
@@ -143,5 +148,6 @@ func (n *Node) Expect(now time.Duration, v *view.View, e Expectations) {
 	for _, s := range n.sites {
 		s.awaited = slices.Contains(e.StandIns, s.network)
 		s.standbySpeaks = slices.Contains(e.Standbys, s.network)
+		s.hadBenched = slices.Contains(e.Benched, s.network)
 	}
 }

@@ -30,14 +30,19 @@ type spares struct {
 	nearby    []wire.Key
 }
 
-// noteArrival takes two computers, or the only one, since a single laptop may be visiting the bench.
+// noteArrival takes two computers, or the only one, since a single laptop may be visiting the bench. Beside
+// another site's voucher it takes most of them, or more than a household, since new ones are set up with their gateway.
 func (n *Node) noteArrival(self *roster.Member, nearby []wire.Key) {
 	if n.arrived || !self.IsStandby() && !n.view.IsVoucher(self.Key) {
 		return
 	}
-	met := n.atHome(self, nearby)
-	n.arrived = met > 0 && met >= min(2, n.censusOf(self).computers)
-	n.onBench = !n.arrived && n.waitsElsewhere(self, nearby)
+	met, computers, elsewhere := n.atHome(self, nearby), n.censusOf(self).computers, n.waitsElsewhere(self, nearby)
+	needs := min(2, computers)
+	if elsewhere {
+		needs = max(needs, min(computers/2, household)+1)
+	}
+	n.arrived = met > 0 && met >= needs
+	n.onBench = !n.arrived && elsewhere
 }
 
 // waitsElsewhere needs more than that a gateway has not met its site, since one in a data centre never does.
@@ -71,8 +76,30 @@ func (n *Node) heardOfBench(from wire.Key) {
 	for _, s := range n.sites {
 		if i := slices.IndexFunc(s.speakers, func(sp *speaker) bool { return sp.key == from }); i >= 0 {
 			s.speakers[i].benchedAt = n.now
+			n.askFellows(s, from)
 		}
 	}
+}
+
+// askFellows asks the other vouchers of a spare's site whether they have met that site on a LAN.
+func (n *Node) askFellows(s *site, spare wire.Key) {
+	for _, sp := range s.speakers {
+		if sp.voucher() && sp.key != spare && !n.isSelf(sp) && !n.hasArrived(sp) {
+			n.askWhere(sp.key)
+		}
+	}
+}
+
+func (n *Node) hasArrived(sp *speaker) bool { return n.arrivals[sp.key] || n.isSelf(sp) && n.arrived }
+
+// askWhere reports whether it was time to ask.
+func (n *Node) askWhere(gateway wire.Key) bool {
+	if at, asked := n.spareAskedAt[gateway]; asked && n.now-at < askSpareEvery {
+		return false
+	}
+	n.spareAskedAt[gateway] = n.now
+	n.send(gateway, encode(kindWhere, n.timestamp()))
+	return true
 }
 
 // benched reports whether a voucher's last pulse came from another site than its own. It may only seem so to the voucher, since
@@ -82,7 +109,8 @@ func (n *Node) benched(s *site, sp *speaker) bool {
 		return false
 	}
 	hadCompany := func(other *speaker) bool { return other.pulse.Up >= household }
-	return s.standIn().known || !sp.visited && (hadCompany(&s.former) || slices.ContainsFunc(s.speakers, hadCompany))
+	hasLAN := s.standIn().known || s.hadBenched || slices.ContainsFunc(s.speakers, n.hasArrived)
+	return hasLAN || !sp.visited && (hadCompany(&s.former) || slices.ContainsFunc(s.speakers, hadCompany))
 }
 
 func (n *Node) hasBenched(s *site) bool {
@@ -106,12 +134,8 @@ func (n *Node) Away(now time.Duration, v *view.View, keys []wire.Key) (away []wi
 		if said || spare {
 			away = append(away, key)
 		}
-		if at, asked := n.spareAskedAt[key]; key != v.Self && (!asked || now-at >= askSpareEvery) {
-			n.spareAskedAt[key] = now
-			n.send(key, encode(kindWhere, n.timestamp()))
-			if spare && !said {
-				n.askWitnesses(m, keys)
-			}
+		if key != v.Self && n.askWhere(key) && spare && !said {
+			n.askWitnesses(m, keys)
 		}
 	}
 	return away, n.out

@@ -131,6 +131,44 @@ func TestAGatewayOnTheBenchDoesNotHideItsDarkSite(t *testing.T) {
 	}
 }
 
+func TestNewComputersOnTheBenchDoNotHideTheirDarkSiteEvenAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, replaces := range []bool{false, true} {
+		w, old, spare := withSpare(t, replaces, household)
+		others, pcs := w.gateways[:6], old.around.Nearby
+		spare.around.Nearby, spare.around.Peers = append([]wire.Key{others[0].key}, pcs[:2]...), pcs[:2]
+		w.run(2 * promise)
+		w.want(others, old, Dark, "site-dark site6")
+
+		for _, g := range others {
+			w.reboot(g, time.Second)
+		}
+		w.run(2 * promise)
+		for _, g := range others {
+			if site := w.seen(g, old); site.Health != Dark {
+				t.Errorf("after its restart, %s says %+v", g.site, site)
+			}
+		}
+
+		spare.around.Nearby = append([]wire.Key{others[0].key}, pcs...) // two sites may share a building
+		w.run(promise)
+		if site := w.seen(others[0], old); site.Health == Dark || site.Up <= household {
+			t.Errorf("among most of its site's computers: %+v", site)
+		}
+	}
+}
+
+func TestASecondGatewayThatItsSiteHasCalledDoesNotHideThatItIsDark(t *testing.T) {
+	t.Parallel()
+	w, old, spare := withSpare(t, false, household)
+	others := w.gateways[:6]
+	old.off, spare.around.Nearby, spare.around.Peers = false, []wire.Key{others[0].key}, old.around.Nearby
+	w.run(promise)
+	old.off, spare.around.Peers = true, nil
+	w.run(2 * promise)
+	w.want(others, old, Dark, "site-dark site6")
+}
+
 func TestAVoucherThatMissedTheCourierHearsOfItsFilesFromTheCollectors(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 7)
