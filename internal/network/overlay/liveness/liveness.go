@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,8 +120,21 @@ func (m *Monitor) pause(p *peers.Peer) time.Duration {
 		return min(max((m.ev.Now-p.OwedSince())/4, time.Second), timing.IdleCheck)
 	case m.Busy() && m.isFirstAlive(p):
 		return timing.BusyCheck
+	case !m.hubs.HasSelf() && slices.Contains(m.place.Far, p):
+		return m.hubsPause(p)
 	}
 	return timing.IdleCheck
+}
+
+// hubsPause spreads the checks of a device's hubs over timing.IdleCheck, where each order would put them in step. No hub
+// can reach a device whose NAT has a new address until the device sends it something, and nothing tells the device so.
+func (m *Monitor) hubsPause(hub *peers.Peer) time.Duration {
+	far := m.place.Far
+	byAsk := func(a, b *peers.Peer) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) }
+	if hub != slices.MinFunc(far, byAsk) || hub.AskedAt() == event.LongAgo {
+		return timing.IdleCheck
+	}
+	return min(timing.IdleCheck, slices.MaxFunc(far, byAsk).AskedAt()-hub.AskedAt()+timing.IdleCheck/time.Duration(len(far)))
 }
 
 // isFirstAlive reports whether a peer is a source, and all those before it would have been given up on but for their congestion.

@@ -18,6 +18,8 @@ type distances struct {
 	least *column.Column[peers.Least]
 	// samples are the answers of the gauge's interval.
 	samples []sample
+	// queued is how many more of those showed a queue than showed none, among the peers whose distance is known.
+	queued int
 }
 
 type sample struct {
@@ -33,19 +35,24 @@ func (d *distances) answered(p *peers.Peer, took time.Duration) (excess time.Dur
 		return 0, false
 	}
 	l.Note(took)
-	return took - l.Value(), true
+	if excess = took - l.Value(); excess > queueDelay {
+		d.queued++
+	} else {
+		d.queued--
+	}
+	return excess, true
 }
 
-// endInterval learns from its answers, if they met no queue.
+// endInterval learns from its answers, if they met no queue. The gauge says only that it was empty for a moment, as it may be before it fills.
 func (d *distances) endInterval(now time.Duration, empty bool) {
-	if empty {
+	if empty && d.queued <= 0 {
 		for _, s := range d.samples {
 			l := d.least.Edit(s.from.Slot)
 			l.Age(now, s.took)
 			l.Note(s.took)
 		}
 	}
-	d.samples = nil
+	d.samples, d.queued = nil, 0
 }
 
 // nearest returns the witnesses among some peers.
