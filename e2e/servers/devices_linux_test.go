@@ -27,7 +27,7 @@ import (
 	"qmesh/internal/network/transport"
 )
 
-const seed, hubs, reportEvery = 1, 4, 500 * time.Millisecond
+const seed, hubs = 1, 4
 
 // An org is the membership, which both processes work out.
 type org struct {
@@ -111,8 +111,8 @@ type stack struct {
 func (s *stack) report(from, to netip.Addr) {
 	buf, body := ippacket.New(tcpip.AddrFrom4(from.As4()), tcpip.AddrFrom4(to.As4()), policy.UDP, 100)
 	header.UDP(body).Encode(&header.UDPFields{SrcPort: 7, DstPort: 7, Length: uint16(len(body))})
-	time.Sleep(rand.N(reportEvery))
-	for range time.Tick(reportEvery) {
+	time.Sleep(rand.N(*reportEvery))
+	for range time.Tick(*reportEvery) {
 		s.out <- buf[ippacket.Headroom:]
 	}
 }

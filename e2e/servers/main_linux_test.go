@@ -21,6 +21,7 @@ import (
 
 var (
 	clientCount = flag.Int("clients", 1000, "how many clients report to the server")
+	reportEvery = flag.Duration("every", 500*time.Millisecond, "the time between two reports of a client")
 	serverCores = flag.String("server.cores", "", "the server's own cores, as a `LIST` for taskset")
 	program     = flag.String("server.program", os.Args[0], "another build of this `PROGRAM` for the server")
 	profile     = flag.String("server.profile", "", "a `FILE` for the profile of the server's last run")

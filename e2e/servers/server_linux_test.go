@@ -121,7 +121,7 @@ func (a *arrivals) reset() {
 	}
 }
 
-// silences lists them in order. Each includes the half second between two reports.
+// silences lists them in order. Each includes the time between two reports.
 func (a *arrivals) silences() (all []time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

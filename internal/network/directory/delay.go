@@ -56,7 +56,17 @@ func (d *Directory) Patience() time.Duration { return min(3*d.delay.current(d.no
 // Expects follows LookUp. It reports whether key is being asked of a holder that has lately answered. Any other may be off.
 func (d *Directory) Expects(key wire.Key) bool {
 	return slices.ContainsFunc(d.wants, func(l lookupAt) bool {
-		at, ok := d.delay.answered[l.holder]
-		return ok && d.now-at <= timing.AnswerWithin && slices.ContainsFunc(l.wants, func(w want) bool { return w.Key == key })
+		return d.answers(l.holder) && slices.ContainsFunc(l.wants, func(w want) bool { return w.Key == key })
 	})
+}
+
+// FirstHolderAnswers reports whether the voucher that is asked first for a key's record has lately answered.
+func (d *Directory) FirstHolderAnswers(key wire.Key) bool {
+	holders := d.holders(key)
+	return len(holders) > 0 && d.answers(holders[0])
+}
+
+func (d *Directory) answers(holder wire.Key) bool {
+	at, ok := d.delay.answered[holder]
+	return ok && d.now-at <= timing.AnswerWithin
 }

@@ -107,7 +107,7 @@ func New(cfg Config, now time.Duration) *Node {
 		Timeouts: n.timeouts, Crowd: n.crowd, Ranking: n.ranking, Sender: n.sender, Held: held, Lookups: lookups, Prober: n.prober, Spares: n.spares,
 		Explorer: search.NewExplorer(ev, table, m, n.ranking, n.prober, n.spares, n.address.Whereabouts),
 	})
-	n.relays = search.NewRelays(n.search)
+	n.relays = search.NewRelays(n.search, n.dialer)
 	n.upgrader = improve.NewUpgrader(ev, table, m, n.timeouts, n.ranking, n.dialer, n.prober, n.search, n.address)
 	n.watch = improve.NewWatch(n.upgrader, lookups)
 	n.surveyor = survey.New(ev, table, m, survey.Needs{
@@ -236,7 +236,9 @@ func (n *Node) Tick(now time.Duration) {
 		n.watch.Tend(p)
 		n.surveyor.Tend(p)
 		n.relays.Tend(p)
-		n.search.Tend(p)
+		if n.search.Tend(p); n.search.Searching(p) && n.peers.IsStreamed(p) {
+			n.mindRelay(p)
+		}
 	}, func(p *peers.Peer) bool {
 		measuring := n.mtu.Busy(p) || n.watch.Busy(p) || n.surveyor.Busy(p)
 		return measuring || n.relays.Busy(p) || n.search.Busy(p) || n.search.AwaitsAck(p)

@@ -32,7 +32,9 @@ func (n *Node) SendPacket(now time.Duration, to wire.Key, pkt packet.Packet) {
 		if n.search.Send(p, pkt); !n.search.Busy(p) {
 			n.mindPath(p, &pkt)
 		}
-		n.mindRelay(p, &pkt)
+		if !pkt.Keepalive() {
+			n.mindRelay(p)
+		}
 	case pkt.Type == packet.Link && p.Path.Direct():
 		n.sender.Write(p, p.Path.Hop, pkt)
 	default:
@@ -40,9 +42,9 @@ func (n *Node) SendPacket(now time.Duration, to wire.Key, pkt packet.Packet) {
 	}
 }
 
-// mindRelay follows a tunnel's packet. A hub that says that it is congested is late and not dead, so it is spared the checks.
-func (n *Node) mindRelay(p *peers.Peer, pkt *packet.Packet) {
-	if relayedFlow := p.Path.Relayed() && !pkt.Keepalive() && n.peers.Flows(p); relayedFlow && !n.budgets.Limit(n.peers.FirstHop(p)) {
+// mindRelay follows a tunnel's data or probe. A hub that says that it is congested is late and not dead, so it is spared the checks.
+func (n *Node) mindRelay(p *peers.Peer) {
+	if relayedFlow := p.Path.Relayed() && n.peers.Flows(p); relayedFlow && !n.budgets.Limit(n.peers.FirstHop(p)) {
 		n.relays.Sent(p)
 	}
 }

@@ -9,6 +9,9 @@ import (
 // freeRounds cost nothing. Those after them share a budget, and by lostRounds the peer counts as lost.
 const freeRounds, lostRounds = 3, 6
 
+// While a flow's search sweeps, its rounds slow down to one in flowRound and no further.
+const flowRound = 750 * time.Millisecond
+
 // A situation is all that one round of a search depends on.
 type situation struct {
 	// rounds counts those so far, which have taken age.
@@ -51,6 +54,9 @@ const (
 func planRound(s situation) plan {
 	first := s.rounds == 0
 	p := plan{wait: min(max(s.timeout<<min(s.rounds/2, 2), s.age/16), timing.Persist), losesPeer: s.rounds+1 == lostRounds}
+	if s.flows && s.rounds < lastSweep {
+		p.wait = min(p.wait, max(s.timeout, flowRound))
+	}
 	switch {
 	case first && s.flows:
 		p.wait = s.patience

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"qmesh/internal/network/column"
+	"qmesh/internal/network/route/dial"
 	"qmesh/internal/network/route/event"
 	"qmesh/internal/network/route/peers"
 	"qmesh/internal/network/timing"
@@ -13,12 +14,14 @@ import (
 const relayQuiet, replyWithin = 600 * time.Millisecond, 200 * time.Millisecond
 
 // A probe may be lost. So a relay is asked again and again, until it has had leastWait to answer.
-const leastWait = 300 * time.Millisecond
+// A connection turns loss into delay, so one has longer.
+const leastWait, leastStreamWait = 300 * time.Millisecond, 450 * time.Millisecond
 
 // Relays checks each relay that flows leave by, once for all of them, and has them all search if it is silent.
 // Whatever comes by a relay answers for it, so one that carries many flows is never asked. See journal/busy-servers.md.
 type Relays struct {
 	*Searcher
+	dialer *dial.Dialer
 	checks *column.Column[relayState]
 }
 
@@ -52,19 +55,22 @@ const (
 )
 
 // NewRelays returns one that is checking none.
-func NewRelays(r *Searcher) *Relays {
-	return &Relays{Searcher: r, checks: column.New(&r.peers.Slots, relayState{})}
+func NewRelays(r *Searcher, dialer *dial.Dialer) *Relays {
+	return &Relays{Searcher: r, dialer: dialer, checks: column.New(&r.peers.Slots, relayState{})}
 }
 
-// Sent follows a packet of a flow whose path has relays.
+// Sent follows a packet or a probe of a flow whose path has relays. A connection's
+// silence says little, so a relay behind one is checked only once a flow is in doubt.
 func (r *Relays) Sent(p *peers.Peer) {
 	relay, now := r.peers.FirstHop(p), r.ev.Now
-	if relay == p || !relay.Path.UDP() { // a connection turns loss into delay, so its silence says little
+	if relay == p || !relay.Path.Direct() || r.peers.IsStreamed(p) && !r.Searching(p) {
 		return
 	}
 	if c := r.checks.Edit(relay.Slot); r.settle(relay, c) && now >= c.lateUntil {
 		c.relayCheck = relayCheck{step: waiting, owedAt: now, to: p}
-		c.next = max(now+replyWithin, r.heard(relay, c)+relayQuiet)
+		if c.next = max(now+replyWithin, r.heard(relay, c)+relayQuiet); r.peers.IsStreamed(p) {
+			c.next = max(now, r.heard(relay, c)+relayQuiet)
+		}
 		r.peers.SetBusy(relay, c.next)
 	}
 }
@@ -103,18 +109,28 @@ func (r *Relays) Tend(relay *peers.Peer) {
 	case r.settle(relay, c), !r.ev.Due(c.next):
 	case c.step == waiting:
 		c.step, c.askedAt, c.bypassed = asked, r.ev.Now, c.to.Heard > relay.Heard
+		r.dialer.Await(relay)
 		fallthrough
-	case c.step == asked && r.ev.Within(leastWait, c.askedAt):
+	case c.step == asked && r.ev.Within(waitFor(relay), c.askedAt):
 		c.next = r.ev.Now + r.needs.Timeouts.Patience(relay) + timing.Grain
 		r.needs.Prober.Ask(relay)
 		r.ev.Wake(c.next)
 	case c.step == asked:
 		c.step, c.next = left, r.ev.Now+timing.Early
 		r.ev.Wake(c.next)
-		r.leave(relay)
+		if r.leave(relay); relay.Path.Stream != 0 { // a NAT may have forgotten it, and the links tend only their own
+			r.dialer.Dial(relay, nil, timing.Dial)
+		}
 	default:
 		*c = relayState{}
 	}
+}
+
+func waitFor(relay *peers.Peer) time.Duration {
+	if relay.Path.Stream != 0 {
+		return leastStreamWait
+	}
+	return leastWait
 }
 
 // leave has each flow through a relay search, and send by its spare ways what may have been lost.

@@ -245,8 +245,7 @@ func (r *Searcher) Learned(p *peers.Peer) {
 	if r.needs.Spares.outdate(p); !r.Searching(p) {
 		return
 	}
-	r.needs.Lookups.Restart(p)
-	if s := r.search(p); r.needs.Lookups.Patience(p) > 0 {
+	if s := r.search(p); r.needs.Lookups.Learned(p) || r.needs.Lookups.Patience(p) > 0 {
 		s.next = min(s.next, r.ev.Now+r.needs.Timeouts.Of(p))
 		r.ev.Wake(s.next)
 	}
@@ -257,7 +256,8 @@ func (r *Searcher) Learned(p *peers.Peer) {
 // Found ends any search for a peer, now that its path has answered. same is set if that is the path that it had.
 func (r *Searcher) Found(p *peers.Peer, same bool) {
 	wasLate := same && r.isGentle(p)
-	retried := r.Unreached(p) && !wasLate
+	// A sparse flow's packet that drew no acknowledgement was most likely lost, and the next is far off.
+	retried := r.Unreached(p) && !wasLate || r.Busy(p) && r.search(p).cause == missedAck
 	if t := r.tunnels.Find(p.Slot); t != nil {
 		checked := same && r.roundsMade(p) == 1
 		*t = tunnel{oneWay: t.oneWay || checked, acks: r.acksAfterSearch(p, t), askedAt: t.askedAt}

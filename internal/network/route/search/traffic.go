@@ -26,7 +26,7 @@ func (r *Searcher) Send(p *peers.Peer, pkt packet.Packet) {
 		t.unanswered++
 	}
 	stale, message := data && ev.Now-p.Heard > timing.Idle, pkt.Type == packet.Message
-	r.checkIfDue(p, t, stale)
+	r.checkIfDue(p, t, stale, gap)
 	r.needs.Sender.On(p, p.Path, pkt)
 	if t.search != nil && !p.Lost && r.needsSpare(p, t) {
 		r.needs.Spares.copy(p, t.search, pkt)
@@ -58,10 +58,13 @@ func (r *Searcher) trusts(p *peers.Peer, t *tunnel) bool {
 }
 
 // checkIfDue starts a search if a peer's path is in doubt. A relayed flow is checked sooner, as it has spare ways.
-func (r *Searcher) checkIfDue(p *peers.Peer, t *tunnel, stale bool) {
+// A sparse flow has waited already, in the gap since its last packet.
+func (r *Searcher) checkIfDue(p *peers.Peer, t *tunnel, stale bool, gap time.Duration) {
 	switch flowing := t.unanswered > 0 && r.peers.Flows(p); {
 	case !p.Works(), flowing && t.oneWay: // no reply is on its way
 		r.seek(p, 0)
+	case flowing && t.unanswered > 1 && gap > timing.BusyCheck:
+		r.seek(p, max(r.needs.Timeouts.Patience(p)-gap, 0))
 	case flowing && p.Path.Relayed() && t.unanswered > 1:
 		r.seek(p, r.needs.Timeouts.Patience(p))
 	case stale, t.unanswered >= DoubtAfter:

@@ -67,6 +67,25 @@ func (l *Lookups) Restart(p *peers.Peer) {
 	}
 }
 
+// Learned follows a peer's record, and reports whether it has asked for more. If the first holder did not give that record
+// it may be off, and it is the first for the peer's borders too. So their records are asked of the second, at once.
+func (l *Lookups) Learned(p *peers.Peer) (asked bool) {
+	made := l.made.Find(p.Slot)
+	if made == nil || made.count <= 1 || l.ev.Dir.FirstHolderAnswers(p.Key) {
+		l.Restart(p)
+		return false
+	}
+	made.count = 1
+	_, borders := l.ways.To(p.Key)
+	for _, key := range borders {
+		if !l.ev.Dir.Located(key) && !l.ev.View.IsVoucher(key) {
+			l.ev.Dir.LookUp(key, made.count)
+			asked = true
+		}
+	}
+	return asked
+}
+
 // Patience is how long a search waits for each lookup. Flows cannot wait, and nor can the way to a voucher, which orders take.
 func (l *Lookups) Patience(p *peers.Peer) time.Duration {
 	switch {

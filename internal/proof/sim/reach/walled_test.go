@@ -33,7 +33,7 @@ func amongWideHubs(seed uint64, o Options) (w *world, callers []*Seat) {
 	}
 	desk := add("desk", 3, uplinks[3])
 	for i := range 6 {
-		at := add(fmt.Sprint("walled", i), 8, simnet.Uplink{Delay: 25 * ms, Loss: 0.005, Up: 5e6, Down: 20e6, Queue: 200 * ms, NAT: simnet.Hard, NoUDP: true, OnlyPort: 443})
+		at := add(fmt.Sprint("walled", i), 8, walled)
 		at.seats[1].peer, at.seats[2].peer = w.sites[i].seats[1], desk.seats[1]
 		callers = append(callers, at.seats[1:3]...)
 	}
