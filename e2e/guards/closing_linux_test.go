@@ -54,7 +54,11 @@ func TestAFormerSuffixStaysGuardedUntilItIsReleased(t *testing.T) {
 		m.Change("set", "suffix", suffix)
 		awaitFenced(gateway, suffix)
 	}
+	later := m.Join("later", "clinic")
+	awaitFenced(later, "second.example")
+	later.Status() // which waits for the guards
 	leaks := func() bool {
+		_, _ = later.Try("timeout", "0.3", "dig", "+tries=1", "@10.0.0.2", "gateway.clinic.first.example")
 		_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "@10.0.0.2", "gateway.clinic.first.example") // nobody answers
 		return heard() > 0
 	}

@@ -99,7 +99,7 @@ func (l *Layout) next(v *view.View) *Layout {
 	last, memory := l, l.Memory
 	l = memory.layoutAt(v.Roster, v.Self, lastEnded(v))
 	l.recall(last)
-	l.Memory.Suffixes = keepSuffixes(memory.Suffixes, v.Roster)
+	l.Memory.Suffixes = keepSuffixes(memory.Suffixes, last.Roster, v.Roster)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
 		l.Memory.Subnets = memory.Subnets

@@ -11,8 +11,13 @@ import (
 // maxSuffixes bounds the packet filter, in which each takes some hundreds of rules.
 const maxSuffixes = 5
 
-// keepSuffixes adds a roster's suffix to those that a device has known. Programs go on using a former one.
-func keepSuffixes(known []string, r *roster.Roster) []string {
+// keepSuffixes adds a roster's suffixes to those that a device had known at the last one, which may be nil. Programs go on using a former suffix.
+func keepSuffixes(known []string, last, r *roster.Roster) []string {
+	if last == nil || !last.SameNetworks(r) {
+		for _, suffix := range r.ReplacedSuffixes() {
+			known = append(lists.Filter(known, func(other string) bool { return other != suffix }), suffix)
+		}
+	}
 	known = lists.Filter(known, func(suffix string) bool { return suffix != r.Suffix() && !r.ReleasedSuffix(suffix) })
 	if r.Suffix() != roster.DefaultSuffix {
 		known = append(known, r.Suffix())

@@ -255,6 +255,8 @@ func (d *describer) network(edit roster.NetworkEdit) {
 		d.say("create %s", where)
 		if roster.ReleasesASuffix(edit.Name) {
 			d.say("so let queries for names under that former suffix leave unencrypted")
+		} else if roster.RecordsASuffix(edit.Name) {
+			d.say("so have devices that are added later guard that former suffix too")
 		}
 	case edit.Rules == nil:
 	default:

@@ -84,6 +84,8 @@ func (p *previewer) suffix() {
 	case former == p.after.Suffix(), former == roster.DefaultSuffix:
 	case p.after.ReleasedSuffix(former):
 		p.say("WARNING: .%s has been released before, so queries for its names may then leave unencrypted", former)
+	case !slices.Contains(p.after.ReplacedSuffixes(), former):
+		p.say("WARNING: the log will not record .%s, so only the present devices go on keeping its names from other name servers, until 'qmesh set suffix %[1]s --release'", former)
 	default:
 		p.say("devices go on keeping names under .%s from other name servers, until 'qmesh set suffix %[1]s --release'", former)
 	}

@@ -277,7 +277,7 @@ func (a *app) setCommand() *cobra.Command {
 	}, func(r *roster.Roster, args []string) (roster.Change, error) {
 		switch {
 		case !release:
-			return roster.Change{Suffix: args[0]}, nil
+			return r.SuffixChange(args[0]), nil
 		case args[0] == r.Suffix(), args[0] == roster.DefaultSuffix:
 			return roster.Change{}, fmt.Errorf("%w: the present suffix and %s are always guarded", roster.ErrInvalid, roster.DefaultSuffix)
 		}
