@@ -111,6 +111,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [health-system-live](health-system-live.md) | What fails first among tens of thousands of live daemons, and is it the product or the lab? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is a run of 100,000 daemons from the limit, and why are the last devices last? The large runs' reports are in [runs](runs/). |
 | [work-for-each-caller](work-for-each-caller.md) | How does a hub's work stop growing with its callers, and a late hub get few copies of an order? |
+| [crowded-cores](crowded-cores.md) | How does an order get the processor on a machine that has none to spare? |
 | [cost-of-a-removal](cost-of-a-removal.md) | Where do a laptop's and a gateway's milliseconds go for each removal among 100,000? |
 | [limits-of-size](limits-of-size.md) | What happens at each stated limit of size, and just past it? |
 | **Tunnels** | |

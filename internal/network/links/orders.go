@@ -3,6 +3,7 @@ package links
 import (
 	"sync"
 
+	"qmesh/internal/base/prompt"
 	"qmesh/internal/network/overlay"
 )
 
@@ -19,11 +20,11 @@ func (q *orderQueue) add(o overlay.Order, spread func(overlay.Order)) {
 	if q.waiting = append(q.waiting, o); len(q.waiting) > 1 {
 		return
 	}
-	go func() {
+	prompt.Go(func() {
 		for more := true; more; o, more = q.next() {
 			spread(o)
 		}
-	}()
+	})
 }
 
 func (q *orderQueue) next() (o overlay.Order, ok bool) {

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 
 	"qmesh/internal/network/packet"
-	"qmesh/internal/network/udp"
 )
 
 // serve starts a port's readers.
@@ -27,7 +26,7 @@ func (s *systemSocket) serve(p *systemPort, r Receiver) {
 		case int(packet.DataLane):
 			s.readers.Go(func() { serveTunnels(conn, func(w *worker, d datagram) { take(w, arrived(d)) }) })
 		case RemovalQueue:
-			s.readers.Go(func() { udp.OnLargeStack(read) })
+			s.readers.Go(func() { conn.ServeUrgently(read) })
 		default:
 			s.readers.Go(read)
 		}

@@ -26,6 +26,7 @@ type Conn struct {
 	*net.UDPConn
 	raw   syscall.RawConn
 	bound *bound
+	urgency
 }
 
 // A Bound says what becomes of a socket whose reader cannot keep up.
@@ -59,11 +60,11 @@ const controlSize = 160
 // ballast is over a quarter of the 32 KiB stack that verifying a signature takes.
 const ballast = 9 << 10
 
-// OnLargeStack runs a loop that reads. The collector halves the stack of a goroutine that uses under a quarter
+// onLargeStack runs a loop that reads. The collector halves the stack of a goroutine that uses under a quarter
 // of it, and growing it again would take a fifth of the time between reading an order and closing the gate.
 //
 //go:noinline
-func OnLargeStack(loop func()) {
+func onLargeStack(loop func()) {
 	var room [ballast]byte
 	loop()
 	runtime.KeepAlive(&room)

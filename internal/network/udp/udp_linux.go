@@ -43,7 +43,7 @@ func NewReader(size int) *Reader {
 // Read waits for a datagram, or for c's deadline or close.
 func (r *Reader) Read(c *Conn) (Message, error) {
 	for r.bound = c.bound; ; {
-		if err := c.raw.Read(r.attempt); err != nil {
+		if err := c.read(r.attempt); err != nil {
 			return Message{}, err
 		}
 		if r.errno != 0 {

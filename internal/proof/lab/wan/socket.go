@@ -245,7 +245,7 @@ func (s *socket) Serve(r transport.Receiver) {
 		l := &lane{socket: s, removals: i == transport.RemovalQueue}
 		switch batcher, batches := r.(transport.Batcher); {
 		case l.removals:
-			readers.Go(func() { udp.OnLargeStack(func() { l.serve(conn, r) }) })
+			readers.Go(func() { conn.ServeUrgently(func() { l.serve(conn, r) }) })
 		case batches && s.ForTunnels(i):
 			readers.Go(func() { l.serveTunnels(conn, r, batcher) })
 		default:

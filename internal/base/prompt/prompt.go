@@ -1,0 +1,42 @@
+// Package prompt puts the whole process ahead of the machine's other work while it deals with an urgent datagram.
+//
+// One thread of high priority is not enough. It would wait for the process's other threads, which hold Go's processors,
+// the collector's pauses and ordinary locks. So the thread that wakes raises them all before it asks the runtime for
+// anything, and lowers them before it sleeps. That takes Linux, and the right to a niceness of -20. See journal/crowded-cores.md.
+package prompt
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// unfinished counts the work that Go has started.
+var unfinished atomic.Int32
+
+// lingering is set while the process may be ahead only for that work.
+var lingering atomic.Bool
+
+// Go runs work in a goroutine. If the process is ahead, it stays so until that has ended.
+func Go(work func()) {
+	unfinished.Add(1)
+	go func() {
+		if work(); unfinished.Add(-1) == 0 && lingering.Load() {
+			Interrupt()
+		}
+	}()
+}
+
+// Anybody can send datagrams. So the process may be ahead for one part in share of one core's time, and save up to burst of it.
+const share, burst = 10, 200 * time.Millisecond
+
+// An allowance is the moment by which the processor time that was used ahead has been earned.
+type allowance struct{ earned time.Time }
+
+func (a *allowance) spend(now time.Time, used time.Duration) {
+	if full := now.Add(-share * burst); a.earned.Before(full) {
+		a.earned = full
+	}
+	a.earned = a.earned.Add(share * used)
+}
+
+func (a *allowance) lasts(now time.Time) bool { return !a.earned.After(now) }

@@ -1,0 +1,106 @@
+package prompt
+
+import (
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func newWaiter(t *testing.T) (w *Waiter, silent uintptr) {
+	if w = NewWaiter(); w == nil {
+		t.Skip("this process may not raise its priority")
+	}
+	r, end, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { w.Close(); r.Close(); end.Close() })
+	return w, r.Fd()
+}
+
+// threadsAhead counts them.
+func threadsAhead() (n int) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Nice < 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// wakeOnce has another goroutine interrupt the Waiter once it has seen just so many threads ahead.
+func wakeOnce(w *Waiter, fd uintptr, seen func(ahead int) bool) {
+	done := make(chan struct{})
+	go func() {
+		for !seen(threadsAhead()) {
+			time.Sleep(time.Millisecond)
+		}
+		close(done)
+		Interrupt()
+	}()
+	for {
+		w.allowance = allowance{} // which a slow machine would use up
+		w.metered = processorTime()
+		w.Await(fd, time.Time{})
+		select {
+		case <-done:
+			return
+		default:
+		}
+	}
+}
+
+func TestTheProcessIsAheadOnlyWhileItIsAwake(t *testing.T) {
+	w, fd := newWaiter(t)
+	if NewWaiter() != nil {
+		t.Fatal("a process has two Waiters")
+	}
+	threads, _ := os.ReadDir("/proc/self/task")
+	if w.Await(fd, time.Now()); threadsAhead() < len(threads) {
+		t.Errorf("%d of %d threads are ahead", threadsAhead(), len(threads))
+	}
+	wakeOnce(w, fd, func(ahead int) bool { return ahead == 1 })
+}
+
+func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
+	w, fd := newWaiter(t)
+	w.Await(fd, time.Now())
+	finish, least := make(chan struct{}), make(chan int, 1)
+	Go(func() {
+		for n := threadsAhead(); ; n = min(n, threadsAhead()) {
+			select {
+			case <-finish:
+				least <- n
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+	})
+	w.metered = processorTime()
+	w.Await(fd, time.Now().Add(10*time.Millisecond))
+	if close(finish); <-least < 2 {
+		t.Error("the work fell behind before it had ended")
+	}
+	wakeOnce(w, fd, func(ahead int) bool { return ahead == 1 })
+}
+
+func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
+	w, fd := newWaiter(t)
+	w.Await(fd, time.Now())
+	w.metered -= time.Hour
+	if w.Charge(); threadsAhead() != 0 {
+		t.Errorf("%d threads are ahead", threadsAhead())
+	}
+	if w.Await(fd, time.Now()); threadsAhead() != 0 {
+		t.Errorf("the next datagram put %d threads ahead", threadsAhead())
+	}
+	w.allowance = allowance{}
+	if w.Await(fd, time.Now()); threadsAhead() < 2 {
+		t.Error("the process is not ahead once it has earned that again")
+	}
+}
