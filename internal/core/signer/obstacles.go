@@ -59,9 +59,10 @@ func (b *board) approvers(c *named) []wire.Key {
 		t, _ := b.Ledger.Tally(c.id)
 		return t.Admins()
 	}
-	admins := safety.AdminKeys(b.Head.Roster.Authority())
-	for _, key := range c.Remove {
-		if r, waits := b.Ledger.Removal(key); waits && (b.settled(c) || !b.Ledger.Barred(key)) {
+	admins, settled := safety.AdminKeys(b.Head.Roster.Authority()), b.settled(c)
+	for _, r := range b.Ledger.RemovalsOf(c.Remove) {
+		lacksOne := slices.ContainsFunc(admins, func(admin wire.Key) bool { return !slices.Contains(r.Signers, admin) })
+		if lacksOne && (settled || !b.Ledger.Barred(r.Key)) {
 			admins = lists.Among(admins, r.Signers)
 		}
 	}
@@ -109,7 +110,7 @@ func (b *board) obstacle(proposals []*held, n *chain.Node) Obstacle {
 		deniers, backers = b.mayYetDeny(deniers, h.id), append(backers, lists.Without(b.Backers(h.Change, h.id), backers)...)
 	}
 	o := Obstacle{
-		ID: first.public.Short(), Summary: Summary(b.Tip.Roster, first.Change), Backers: adminNames(a, backers),
+		ID: first.public.Short(), Summary: first.summaryAfter(b.Tip.Roster), Backers: adminNames(a, backers),
 		Lacks: max(a.K-len(approvers), 1), Others: adminNames(a, lists.Without(safety.AdminKeys(a), approvers)),
 	}
 	undeniable := func(holder *chain.Node) bool {
