@@ -51,9 +51,9 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		return
 	}
 	r.meter.useful = true
-	r.next.Writes.Merge(writes)
+	r.next.Writes.Absorb(writes)
 	notes, err := account.Note(r, r.ledger, news, r.now.Wall)
-	if r.next.Writes.Merge(notes); err != nil {
+	if r.next.Writes.Absorb(notes); err != nil {
 		r.problem(err)
 	}
 	moved := r.length() != length
@@ -73,7 +73,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
-		u := Urgent{Body: Frame(KindUrgent, payload), Brief: briefOf(b, r.ledger.Roster(), r.lists), From: from, Old: l != nil && l.length > length}
+		u := Urgent{Body: Frame(KindUrgent, payload), Brief: briefOf(b, r.dictionary()), From: from, Old: l != nil && l.length > length}
 		if len(b.Proofs)+len(news.Suspended) == 0 {
 			u.Bars = news.Barred
 		}

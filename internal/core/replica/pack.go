@@ -173,12 +173,12 @@ func (r *Replica) formFor(l *link, m *outgoing) []byte {
 
 // briefOf returns an urgent message packed for datagrams, or nil if that would not help.
 // It does not count on the list having come with an earlier signature, since light devices and those that were away lack that.
-func briefOf(b chain.Bundle, members *roster.Roster, _ keyLists) []byte {
+func briefOf(b chain.Bundle, find keypack.Dictionary) []byte {
 	tooMany := func(o chain.Order) bool { return len(o.Keys) > maxBrief/2 }
 	if !removesMany(&b) || anyOrder(b, tooMany) {
 		return nil
 	}
-	if brief := packed(Frame(KindUrgent, b.EncodeUrgent()), dictionary(members, nil)); len(brief) <= maxBrief {
+	if brief := packed(Frame(KindUrgent, b.EncodeUrgent()), find); len(brief) <= maxBrief {
 		return brief
 	}
 	return nil

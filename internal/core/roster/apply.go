@@ -83,6 +83,9 @@ type draft struct {
 	editedVoucher bool
 	// ownsTraces and ownsPlaces are set once it has copied the parent's, so that it may append to them.
 	ownsTraces, ownsPlaces bool
+	// leavesHints is set while so many members are removed that taking their hints away would copy nearly
+	// every bucket. A hint that leads to nobody costs a search one leaf, and is gone once the roster is read again.
+	leavesHints bool
 	// dirty holds the Manifest's parts that commit has to hash.
 	dirty    [Parts]bool
 	problems []error
@@ -113,11 +116,13 @@ func (d *draft) apply(written *Change, parent *Authority) {
 		part := NetworkEdit{Name: edit.Name, Range: edit.Range, Rules: edit.Rules}
 		d.note(fmt.Sprintf("network %.70q", edit.Name), Change{Networks: []NetworkEdit{part}}, d.editNetwork(edit))
 	}
+	d.leavesHints = len(c.Remove) > 2*buckets
 	for i, key := range c.Remove {
 		if err := d.remove(key); err != nil {
 			d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, err)
 		}
 	}
+	d.leavesHints = false
 	for i, m := range c.Add {
 		old, add := c.Replaced(m.Key), d.add
 		if old != (wire.Key{}) {

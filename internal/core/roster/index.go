@@ -183,9 +183,11 @@ func (r *Roster) Homes() iter.Seq2[string, int] {
 
 // index enters a member in the indexes, or with -1 takes it out.
 func (d *draft) index(m *Member, by int) {
-	d.names.change(&d.parent.names, clueTo(m.Key, []byte(m.Name)), by)
-	d.addrs.change(&d.parent.addrs, clueTo(m.Key, m.Addr.AsSlice()), by)
-	d.tunnels.change(&d.parent.tunnels, clueTo(m.Key, m.Tunnel[:]), by)
+	if by > 0 || !d.leavesHints {
+		d.names.change(&d.parent.names, clueTo(m.Key, []byte(m.Name)), by)
+		d.addrs.change(&d.parent.addrs, clueTo(m.Key, m.Addr.AsSlice()), by)
+		d.tunnels.change(&d.parent.tunnels, clueTo(m.Key, m.Tunnel[:]), by)
+	}
 	if m.Phone() {
 		d.phones.change(&d.parent.phones, clueTo(m.Key, m.Via[:]), by)
 	}

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
 
@@ -216,6 +217,35 @@ func TestRemovedWideGatewaysLeaveNoPartThatIsTooLargeToFetch(t *testing.T) {
 		fetched, err := assemble(r, roster.Empty())
 		if err != nil || !reflect.DeepEqual(fetched.Vacancies(), r.Vacancies()) {
 			t.Fatalf("the vacancies did not arrive: %v", err)
+		}
+	}
+}
+
+// The lookups keep their hints to those members.
+func TestTheMembersOfALargeRemovalAreNotFoundAndTheirSuccessorsAre(t *testing.T) {
+	const devices = 300
+	var add, remove roster.Change
+	for i := range devices {
+		add.Add = append(add.Add, numbered(i, "site"))
+	}
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(1, 1)})
+	before, _ := org.Head.Roster.Apply(add)
+	for _, m := range add.Add {
+		remove.Remove = append(remove.Remove, m.Key)
+	}
+	after, _ := before.Apply(remove)
+	for i, key := range remove.Remove {
+		was, _ := before.Member(key)
+		_, named := after.ByName(was.Name)
+		_, addressed := after.ByAddr(was.Addr)
+		if _, keyed := after.ByTunnel(was.Tunnel); named || addressed || keyed {
+			t.Fatalf("%s is found by name: %v; by address: %v; by tunnel key: %v", was.Name, named, addressed, keyed)
+		}
+		successor := numbered(devices+i, "site")
+		successor.Name = was.Name
+		next, _ := after.Apply(roster.Change{Add: []roster.Member{successor}})
+		if m, ok := next.ByName(was.Name); !ok || m.Key != successor.Key {
+			t.Fatalf("its name leads to %+v", m)
 		}
 	}
 }
