@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
+	"qmesh/internal/network/timing"
 )
 
 func TestAHubsLinksShareOneWindow(t *testing.T) {
@@ -50,6 +51,29 @@ func TestAHubsLinksShareOneWindow(t *testing.T) {
 	}
 	if !all[0].MayWrite(w.Now(), hub.key, chunk) {
 		t.Error("a device that is no hub had to wait")
+	}
+}
+
+func TestAHubsLinksLeaveRoomForAnOrder(t *testing.T) {
+	w, all := roamers(t, 1, 100)
+	hub := w.devices[0]
+	roundTrip := func() int {
+		let := lists.Filter(all, func(d *device) bool { return hub.MayWrite(w.Now(), d.key, 8000) })
+		for _, d := range let {
+			hub.Received(w.Now(), d.key)
+		}
+		return len(let)
+	}
+	for range 12 {
+		roundTrip()
+	}
+	full := roundTrip()
+	hub.sign()
+	if w.pass(lastTurn); roundTrip() > full/3 {
+		t.Error("the links keep their room while the order's copies leave")
+	}
+	if w.pass(2 * timing.Turn); roundTrip() != full {
+		t.Error("they do not get it back")
 	}
 }
 

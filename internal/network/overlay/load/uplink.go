@@ -134,7 +134,7 @@ func (u *Uplink) Stalled(by time.Duration) {
 }
 
 // OrderCame says that a new order is on its way to the callers.
-func (u *Uplink) OrderCame() { u.orderAt = u.ev.Now }
+func (u *Uplink) OrderCame() { u.orderAt, u.window.yieldsUntil = u.ev.Now, u.ev.Now+yieldFor }
 
 // Tend ends the gauge's interval if it is time, and sets the level and the ration by it.
 func (u *Uplink) Tend() {

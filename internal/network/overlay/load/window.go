@@ -7,6 +7,8 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
+	"qmesh/internal/network/overlay/datagram"
+	"qmesh/internal/network/timing"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	smallWrite = 256
 	// A write that nothing has followed for lostAfter gives up its room.
 	lostAfter = time.Second
+	// While an order's copies take their turns, the links have at most one part in yieldPart of the largest window.
+	yieldPart, yieldFor = 4, datagram.Turns * timing.Turn
 )
 
 // A window is the one queue of a hub's links: what they may have in flight between them.
@@ -35,6 +39,8 @@ type window struct {
 	usedAt      time.Duration
 	// quickest is the shortest flight since it started.
 	quickest time.Duration
+	// yieldsUntil follows an order. A full window keeps the router's queue too full for its copies.
+	yieldsUntil time.Duration
 }
 
 // A flight is what one link has written since its peer last sent anything. The last of that left at some time.
@@ -58,6 +64,9 @@ func (w *window) take(now time.Duration, to wire.Key, toHub bool, bytes, most in
 	}
 	w.size, w.usedAt = min(w.size, most), now
 	room := w.size
+	if now < w.yieldsUntil {
+		room = min(room, most/yieldPart)
+	}
 	if w.bytes >= room/2 {
 		w.expire(now)
 	}
