@@ -3,6 +3,7 @@ package overlay
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,26 @@ func TestAListThatFitsDatagramsIsRepairedAtEachCheck(t *testing.T) {
 		if w.pass(timing.Round); offers == 0 {
 			t.Errorf("check %d drew no copy", check)
 		}
+	}
+}
+
+// Nobody can show that it has the order, so each would be sent it in every turn.
+func TestBusyHubsLeaveTheirUplinksToALongListAtFirst(t *testing.T) {
+	w, all := roamers(t, 4, 220)
+	unlinked := map[[2]*device]bool{}
+	w.drops = func(from, to *device, s Send) bool {
+		if s.Message.Kind == Offer && slices.Contains(all, to) && !from.peers.Get(to.key).Linked() {
+			unlinked[[2]*device{from, to}] = true
+		}
+		return s.Message.Kind == Offer || s.Message.Kind == 0 // and no link brings the list
+	}
+	for _, hub := range w.devices[:4] {
+		hub.signMany()
+	}
+	if w.pass(timing.FirstPass / 2); len(unlinked) > 0 {
+		t.Errorf("%d copies went beside the links", len(unlinked))
+	}
+	if w.pass(timing.FirstPass / 2); len(unlinked) < 2*len(all) {
+		t.Errorf("only %d did later, so a liar would keep the list from its callers", len(unlinked))
 	}
 }

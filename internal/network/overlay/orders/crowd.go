@@ -32,6 +32,10 @@ func (r *Repairer) turn(p *peers.Peer, last time.Duration) (_ time.Duration, cro
 
 // mayOffer reports whether to send an order to a peer that seems to lack it. If not, the peer is checked again.
 func (r *Repairer) mayOffer(p *peers.Peer, o *order) bool {
+	if r.held.leavesToLinks(o, p, r.peers, r.hubs) {
+		r.peers.Recheck(p, o.at+listTime)
+		return false
+	}
 	turn, crowded := r.turn(p, lastOffer)
 	// A check may have waited in the hub's uplink. It is only known to be no older than the last ask that was answered.
 	lackedAt := max(p.AnswerTo(), r.ev.Now-timing.Early)

@@ -45,7 +45,9 @@ func (s *Pusher) Push(o Order) {
 	if held.rising && s.hubs.HasSelf() {
 		across = lists.Map(s.hubs.Others(), func(hub *peers.Peer) wire.Key { return hub.Key })
 	}
-	down := s.downwards(from, rising)
+	down := slices.DeleteFunc(s.downwards(from, rising), func(key wire.Key) bool {
+		return s.held.leavesToLinks(held, s.peers.Get(key), s.peers, s.hubs)
+	})
 	s.offer(body, from, s.upwards(from, rising), across, s.Turns.putOff(held, from, down))
 	if from == s.ev.View.Self || s.ev.Near(from) { // no other path is as short, and of 139 datagrams one is usually lost
 		s.offer(body, from, across)

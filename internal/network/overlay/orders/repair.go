@@ -126,7 +126,7 @@ func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 	if len(orders) == 0 {
 		return
 	}
-	p := r.peers.Get(to)
+	p, owed := r.peers.Get(to), len(orders)
 	if orders = lists.Filter(orders, func(o *order) bool { return r.mayOffer(p, o) }); len(orders) == 0 {
 		return
 	}
@@ -135,7 +135,7 @@ func (r *Repairer) Trade(to wire.Key, theirs datagram.Digest) {
 		return
 	}
 	if r.held.gap(theirs).Lead > ManyKeys {
-		if orders = r.besideList(state, theirs, orders); len(orders) == 0 {
+		if orders = r.besideList(state, theirs, orders, len(orders) == owed); len(orders) == 0 {
 			return
 		}
 	}
@@ -159,9 +159,12 @@ func (r *Repairer) owed(to wire.Key, theirs datagram.Digest) (orders []*order, m
 }
 
 // besideList returns what to send a peer that waits for a long list, or for the log. That is seldom all, but no theft waits with it.
-func (r *Repairer) besideList(state *repair, theirs datagram.Digest, orders []*order) []*order {
+// If the orders are not all that it is owed, the rest may follow as soon as they are due.
+func (r *Repairer) besideList(state *repair, theirs datagram.Digest, orders []*order, all bool) []*order {
 	if r.ev.Now-state.listedAt >= timing.FirstPass {
-		state.listedAt = r.ev.Now
+		if all {
+			state.listedAt = r.ev.Now
+		}
 		return orders
 	}
 	exact := r.held.lackOf(theirs).exact
