@@ -20,6 +20,8 @@ type holder struct {
 
 	settler
 	phase phase
+	// firstBy is when a new device's first lease is overdue. It is 0 once the device has had one, or may have.
+	firstBy time.Duration
 
 	// A renewal is in progress from due until M vouchers have answered promptly:
 	// with a usual age, for a nonce made at since or later. A liar can therefore

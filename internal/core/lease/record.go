@@ -76,6 +76,7 @@ func (k *Keeper) restore() error {
 		return k.restoreResumed(false)
 	}
 	if k.cfg.Stored.Record == nil {
+		k.holder.firstBy = k.now.Boot + firstPatience
 		return nil
 	}
 	r, err := wire.DecodeStored[record]("the lease", k.cfg.Stored.Record, recordVersion)

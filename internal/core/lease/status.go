@@ -17,11 +17,20 @@ type phase = view.Kind
 // of the lease for mending the uplink or carrying a file.
 func (k *Keeper) warnAt() time.Duration { return k.facts.length() * 3 / 4 }
 
+// firstPatience is how long a new device waits for its first lease before it warns. Thousands may be starting at once.
+const firstPatience = time.Minute
+
 // stepPhase announces each change of phase once.
 func (k *Keeper) stepPhase() time.Duration {
 	h, now := &k.holder, k.now.Boot
+	if h.firstBy != 0 && !h.lapsed() {
+		h.firstBy, h.phase = 0, view.Lapsed // so that the lease's start is announced
+	}
 	if h.settling {
 		return h.settled
+	}
+	if h.lapsed() && now < h.firstBy {
+		return h.firstBy
 	}
 	is, until := view.Leased, h.end-k.warnAt()
 	if h.lapsed() {
@@ -61,6 +70,8 @@ type Status struct {
 	Ending bool `json:"ending"`
 	// Restored is true while a device with an old disk has yet to catch up.
 	Restored bool `json:"restored,omitempty"`
+	// Awaited is true while a new device has yet to get its first lease.
+	Awaited bool `json:"-"`
 	// Unproven is true while a restored voucher seals and grants nothing.
 	Unproven bool `json:"-"`
 	// LogAhead is by how much the newest entry is dated ahead of the vouchers' clocks.
@@ -92,7 +103,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
 	s.OwnAhead = k.calendar.ownAhead()
-	s.Unproven = k.forgetful()
+	s.Unproven, s.Awaited = k.forgetful(), k.holder.firstBy != 0 && k.holder.lapsed()
 	s.Unset = s.Voucher && k.lacksDate() && k.calendar.resumed != 0 && len(k.calendar.coming) > 0
 	if v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
@@ -112,6 +123,8 @@ func (s Status) summary() string {
 		return "the lease has lapsed, and after a restore no tunnel is open"
 	case s.Restored:
 		return "the lease has lapsed, and after a restore no tunnel is open: " + remedy
+	case s.Awaited:
+		return "this device has not had a lease yet, so only tunnels to vouchers are open: " + remedy
 	case s.State == Lapsed && s.Voucher:
 		return "the lease has lapsed, so this voucher forwards no traffic: " + remedy
 	case s.State == Lapsed:
