@@ -50,7 +50,7 @@ The slips are in a file of their own, on a channel in the handshakes' lane. In `
 | between the proposal and the quorum | each approving command asks the hubs again, and refuses |
 | after the quorum | a hub files an ordinary report, which reaches `pending`, webhooks and phones |
 
-A late key cannot suspend the member, or an old spreadsheet would stop a clinic. A hub keeps at most two such reports open, so that it can still report a theft.
+A late key cannot suspend the member, or an old spreadsheet would stop a clinic. Both keys prove only the code, so a thief who came first looks just like a real machine that a thief follows. Any rule that shuts out the first shuts out the second, even one that holds only within the code's 30 days. A suspension also takes an admin's signature at every device. A hub keeps at most two such reports open, so that it can still report a theft.
 
 **A wrong guess.** I thought that a new code would mend a row with two keys. The first script showed that the real device's key was still under the old code, so `approve` refused it and the hubs would have reported it.
 Letting any unshared code clear a key would let a thief who is in issue itself one. So a hub lets a key leave a shared code behind only while that key is no member.

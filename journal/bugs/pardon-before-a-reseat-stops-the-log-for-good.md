@@ -18,7 +18,7 @@ So a thaw now extends a saved change of the vouchers or the lease too, which `Te
 ## Still open
 
 Nobody may sign a child of a change of admins until that is accepted (A5), which a freeze forbids, so there the thaw is still a rival. The two entries can then both be saved: if the vouchers are lost after the last check, if the approvers have no daemon,
-or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed, on paper:
+or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed:
 
 | way out | why not |
 |---|---|
@@ -28,4 +28,4 @@ or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouch
 | The same, and have the thaw list every entry above the lock | Built. A rival that was saved first would land behind the saved entry. And a saved change of admins must be accepted before any child is signed (A5), which a freeze forbids, so there the thaw stays a rival |
 | Seal the change of admins during the freeze | A double-signer could then change the log after its conviction, and a rival that it had saved in secret would be void (A6). This one was also tried: 2,335 simulated storms with a double-signer and changes of admins all passed. It was still dropped, since a freeze is promised to stop changes |
 | Let the new admins sign the thaw before their seal | A5 then forbids them to go back. If the vouchers seal a rival, honest admins are convicted or can never sign again |
-| The first way, after a whole roll call in which every device says that it has not accepted the other entry | Not tried, and it may work: `--vouchers-destroyed` now calls such a roll. But a confirmation could then pass over a saved entry, which changes the rule R2 |
+| The first way, after a whole roll call in which every device says that it has not accepted the other entry | [Built](../../experiments/reseats/past-a-thaw.patch), in ten lines. The stuck log goes on, with the saved change in it. But the roll cannot ask the vouchers that are called destroyed. If one was only cut off, and had sealed the other entry before the freeze, the log forks though no admin lied. The patch's second test shows that. Today the option forks only with a liar, and a stop is better than a fork, so it was dropped |

@@ -138,7 +138,7 @@ func (f *followUp) stillOpen(s *sitting) error {
 					"look at 'qmesh log' then, or stop the delegate now with 'qmesh delegate remove %s'", s.subjects[i].Change.Warrant.Name)
 			}
 			return withNext(fmt.Errorf("%s is %s on this device, but too few others have confirmed that", c.ID, c.Here),
-				"run this again at a connected device, or carry the signatures there with 'qmesh export FILE'")
+				"run this again at a connected member of the mesh, or carry the signatures there with 'qmesh export FILE'")
 		case outcome.Unknown:
 			return withNext(fmt.Errorf("%s no longer waits, and this device lacks the entries that would show whether it is in the log", c.ID),
 				"see 'qmesh log --from %d' at a voucher", s.subjects[i].From)
