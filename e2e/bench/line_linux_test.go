@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival, /again, /narrow and /known. "+
+	lineNames = flag.String("line", "", "the `LINES` for TestLine, each as MBIT/RTT/LOSS and any of /queue=MS, /bbr, /relay, /rival, /again, /clear, /turns, /narrow and /known. "+
 		"LOSS is a percentage each way: 1 for single packets, 1x5 for runs that average five, or 1x20ms for outages that long")
 	lineRounds = flag.Int("line.rounds", 3, "how often each program crosses each line")
 	lineTrace  = flag.Bool("line.trace", false, "print the sender's TCP state for each second")
@@ -33,6 +33,7 @@ const studySize = 24 << 20
 
 // TestLine is a benchmark, whose cases run side by side. Each times the first byte on a new tunnel, and then an upload of 24 MiB,
 // beside a call. With rival, a flow outside the mesh has a start of 15 s. With again, the study is timed on its second upload.
+// With clear, that is so too, and the losses begin only in a pause of 2 s between the two. With turns, they begin 8 s into the upload.
 // With narrow, the line drops full packets from 8 s on, and says nothing of that.
 // With known, the first byte and the upload go to the gateway, whose address the sender already has.
 //
@@ -64,7 +65,7 @@ type crossing struct {
 	carried       atomic.Int64
 }
 
-var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again|narrow|known))*)$`)
+var linePattern = regexp.MustCompile(`^([0-9.]+)/(\d+)/([0-9.]+)(?:x(\d+)(ms)?)?(?:/queue=(\d+))?((?:/(?:bbr|relay|rival|again|clear|turns|narrow|known))*)$`)
 
 func newCrossing(t *testing.T, name string, round int) *crossing {
 	part := linePattern.FindStringSubmatch(name)
@@ -139,22 +140,28 @@ func (c *crossing) measure(t *testing.T, peer string) {
 	source, sink := c.connect(t, f.hosts[2], f.hosts[peerHost], f.addrs[peerHost])
 	firstByte := time.Since(began)
 	f.hosts[1].Echo(":5202")
-	c.lossy.Store(true)
+	c.lossy.Store(!c.has("clear") && !c.has("turns"))
 	var outside atomic.Int64
 	if c.has("rival") {
 		source, sink := c.connect(t, f.hosts[2], f.hosts[0], "10.0.0.1")
 		go flood(source, sink, &outside)
 		time.Sleep(15 * time.Second)
 	}
-	if c.has("again") {
-		upload(t, source, sink)
+	if c.has("again") || c.has("clear") {
+		if upload(t, source, sink); c.has("clear") {
+			time.Sleep(2 * time.Second)
+			c.lossy.Store(true)
+		}
 		source, sink = c.connect(t, f.hosts[2], f.hosts[1], f.addrs[1])
 	}
 	call, ends := placeCall(t, f.hosts[2], f.addrs[1]+":5202"), trial{daemons: f.daemons[1:]}
 	before, _ := ends.usage()
 	outside.Store(0)
 	c.carried.Store(0)
-	time.AfterFunc(8*time.Second, func() { c.narrow.Store(c.has("narrow")) })
+	time.AfterFunc(8*time.Second, func() {
+		c.narrow.Store(c.has("narrow"))
+		c.lossy.Store(true)
+	})
 	watched := &watchedConn{Conn: sink, last: time.Now()}
 	bytes, seconds := upload(t, source, watched)
 	after, _ := ends.usage()

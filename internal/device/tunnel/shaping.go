@@ -74,7 +74,7 @@ func (t *Tunnel) meter(p *session.Peer, bufs [][]byte) {
 		if way := t.cfg.Mux.Way(p.Remote()); !way.Local && t.mayProbe(p, now) {
 			probe := envelope.EchoRequest{Life: p.Life(), Echo: envelope.Echo{Sent: now, SentBytes: before, Route: way.Serial}}
 			if trip := p.Repair.Trip(now); trip > 0 {
-				probe.RepairTrip, probe.Keeps = uint16(trip.Milliseconds()), p.Repair.Keeps()
+				probe.RepairTrip, probe.Keeps = uint16(trip.Milliseconds()), p.Repair.Keeps(now)
 			}
 			t.cfg.Mux.Send(p.Remote().Key, packet.Echoes, probe.Encode())
 		}

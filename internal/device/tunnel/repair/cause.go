@@ -84,17 +84,31 @@ const (
 	surge = 10
 	// The first pause lasts two round trips. Each further one is twice as long, up to longestPause, until forgetAfter has passed with none.
 	longestPause = 64 * time.Second
+	// The pace is that of about the last paceMemory. A sender has slowed once it is under slowed times what it was.
+	paceMemory, slowed = time.Second, 0.75
 )
+
+// A tally counts packets, those of them that were lost, and the runs that those make.
+type tally struct{ packets, lost, runs float64 }
+
+func (t *tally) lose(packets int) { t.lost, t.runs = t.lost+float64(packets), t.runs+1 }
 
 // A trend compares the losses with the usual ones, by a cumulative sum. It counts runs, so that a burst is one event.
 type trend struct {
-	// The counts fade with memory, and were last faded at fadedAt. jams counts the times that a queue lost packets, the last at jammedAt.
-	packets, lost, runs, jams float64
-	fadedAt, jammedAt         time.Duration
+	// The tally and jams fade with memory, and were last faded at fadedAt. jams counts the times that a queue lost packets, the last at jammedAt.
+	tally
+	jams              float64
+	fadedAt, jammedAt time.Duration
+	// bulkAt is when the last large packet came.
+	bulkAt time.Duration
 	// excess is the runs that have lately come beyond twice the usual.
 	excess float64
 	// The sender has reacted to the last surge by reactedAt, and repairs go on from resumeAt.
 	pause, reactedAt, resumeAt time.Duration
+	// pace counts packets, and was surgePace at the last surge.
+	pace, surgePace float64
+	// since counts what has come since the sender reacted to that.
+	since tally
 }
 
 func (t *trend) usual() float64 { return (t.runs + 1) / (t.packets + guessedEvery) }
@@ -109,8 +123,20 @@ func (t *trend) share() float64 { return t.lost / (t.packets + guessedEvery) }
 func (t *trend) sent(now time.Duration, packets int) {
 	kept := math.Exp(-(now - t.fadedAt).Seconds() / memory.Seconds())
 	t.packets, t.lost, t.runs = t.packets*kept+float64(packets), t.lost*kept, t.runs*kept
+	t.pace = t.pace*math.Exp(-(now-t.fadedAt).Seconds()/paceMemory.Seconds()) + float64(packets)
 	t.jams, t.fadedAt = t.jams*kept, now
+	if now >= t.reactedAt {
+		t.since.packets += float64(packets)
+	}
 	t.excess = max(t.excess-2*t.usual()*float64(packets), 0)
+}
+
+// bulk notes a packet of an upload. A clean past says nothing of a new one's weather, and would make ordinary losses a surge.
+func (t *trend) bulk(now time.Duration) {
+	if now-t.bulkAt > restedAfter && t.runs < t.packets/rareLoss {
+		t.tally = tally{}
+	}
+	t.bulkAt = now
 }
 
 // retract takes back a run that was only late.
@@ -125,10 +151,16 @@ func (t *trend) congested(now, trip time.Duration) {
 	}
 }
 
+// outlastsSlowing reports whether the losses of the last surge have gone on, although the sender has slowed. Then the line has changed.
+func (t *trend) outlastsSlowing(now time.Duration) bool {
+	return now-t.resumeAt < memory && t.pace < slowed*t.surgePace && t.since.runs > t.usual()*t.since.packets
+}
+
 // excuses takes a run of packets that were lost with no queue, and reports whether to repair it.
 func (t *trend) excuses(now time.Duration, packets int, trip time.Duration) bool {
 	if now >= t.reactedAt {
-		t.lost, t.runs = t.lost+float64(packets), t.runs+1
+		t.lose(packets)
+		t.since.lose(packets)
 	}
 	if t.paused(now) {
 		return false
@@ -136,6 +168,11 @@ func (t *trend) excuses(now time.Duration, packets int, trip time.Duration) bool
 	if t.excess++; t.excess <= surge {
 		return true
 	}
+	if t.outlastsSlowing(now) {
+		t.tally, t.excess, t.surgePace = t.since, 0, 0
+		return !t.paused(now)
+	}
+	t.surgePace, t.since = t.pace, tally{}
 	if now-t.resumeAt > forgetAfter {
 		t.pause = 0
 	}

@@ -11,7 +11,7 @@ const (
 	bulkSize, offerLasts = 600, 3 * time.Second
 	// Loss is not holding back a tunnel that sends over mostPaced packets in paceWindow, which is 120 Mbit/s. It makes no offer for tooFastFor.
 	mostPaced, paceWindow, tooFastFor = 3000, 250 * time.Millisecond, 10 * time.Second
-	// Keeping costs processor time. So it lasts only for a tunnel's first keptAtFirst packets, where one loss would end TCP's slow start,
+	// Keeping costs processor time. So it lasts only for an upload's first keptAtFirst packets, where one loss would end TCP's slow start,
 	// and for keptOnRequest after each request.
 	keptAtFirst, keptOnRequest = 2000, 30_000
 	// unknownTrip stands for the round trip until an echo has shown it.
@@ -23,8 +23,8 @@ type Offer struct {
 	trip, until, notBefore atomic.Int64
 	// paced counts the packets since pacedSince.
 	paced, pacedSince atomic.Int64
-	// sent counts all the packets, which are kept up to keptUpTo.
-	sent, keptUpTo atomic.Int64
+	// sent counts all the packets, which are kept up to keptUpTo. The last upload began at the count began.
+	sent, keptUpTo, began atomic.Int64
 }
 
 // Measured takes the path's least round trip.
@@ -43,7 +43,14 @@ func (o *Offer) Covers(now time.Duration, ip []byte) bool {
 }
 
 // Keeps reports whether to keep such packets.
-func (o *Offer) Keeps() bool { return o.sent.Load() < max(o.keptUpTo.Load(), keptAtFirst) }
+func (o *Offer) Keeps(now time.Duration) bool {
+	return o.rested(now) || o.sent.Load() < max(o.keptUpTo.Load(), o.began.Load()+keptAtFirst)
+}
+
+func (o *Offer) rested(now time.Duration) bool {
+	lastBulk := time.Duration(o.until.Load()) - offerLasts
+	return now-lastBulk > restedAfter
+}
 
 // Wanted reports whether the peer has lately asked for a repair.
 func (o *Offer) Wanted() bool { return o.sent.Load() < o.keptUpTo.Load() }
@@ -53,6 +60,9 @@ func (o *Offer) Requested() { o.keptUpTo.Store(o.sent.Load() + keptOnRequest) }
 
 // Sending notes packets that the offer covers, and their bytes.
 func (o *Offer) Sending(now time.Duration, packets, bytes int) {
+	if o.rested(now) {
+		o.began.Store(o.sent.Load())
+	}
 	o.sent.Add(int64(packets))
 	if bytes > packets*bulkSize {
 		o.until.Store(int64(now + offerLasts))

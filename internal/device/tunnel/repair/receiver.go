@@ -61,6 +61,9 @@ func (r *Receiver) Loss() float64 { return r.trend.share() }
 // Note follows the counters of a session's opened messages, and removes in place the spare answers to its requests.
 func (r *Receiver) Note(now time.Duration, session uint32, opened [][]byte) [][]byte {
 	offered, sent := r.offered(now), 0
+	if slices.ContainsFunc(opened, func(buf []byte) bool { return len(buf) > bulkSize }) {
+		r.trend.bulk(now)
+	}
 	opened = slices.DeleteFunc(opened, func(buf []byte) bool {
 		id := ID{session, wg.Counter(buf)}
 		skipped, late := r.gaps.advance(id)

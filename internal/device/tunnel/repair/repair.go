@@ -1,7 +1,7 @@
 // Package repair makes good a far path's losses before TCP sees them. TCP takes each loss for congestion,
 // so over a satellite a loss of 1% holds it to half a Mbit/s.
 //
-// The sender of bulk data offers repairs in its echo probes (offer.go), and on a new or lossy path keeps what it has sent for a moment (store.go).
+// The sender of bulk data offers repairs in its echo probes (offer.go), and as an upload starts or on a lossy path keeps what it has sent for a moment (store.go).
 // The receiver notices gaps in the session's counters, and asks for those messages again (gaps.go), unless it takes
 // the loss for congestion (cause.go). That costs a round trip, so while losses are frequent it also asks for parity (parity.go),
 // from which it rebuilds most of them at once (rebuild.go). Meanwhile it holds back the segments that follow a hole in their
@@ -29,6 +29,8 @@ const (
 	mostTries = 4
 	// A path is repaired if its round trip lies between these. On a nearer one TCP soon recovers by itself.
 	nearest, farthest = 40 * time.Millisecond, 1500 * time.Millisecond
+	// After a silence of restedAfter an upload is a new one: TCP starts slowly again, and the weather may have changed.
+	restedAfter = farthest
 )
 
 // segment returns the TCP segment in an IPv4 packet, or nil if it holds no whole one.

@@ -90,13 +90,13 @@ func (l *line) carry(messages ...[]byte) {
 
 func (l *line) send(port uint16, size int) {
 	if l.next.Counter%8 == 0 {
-		probe := Probe{Sent: l.now, Trip: l.trip, Keeps: l.offer.Keeps()}
+		probe := Probe{Sent: l.now, Trip: l.trip, Keeps: l.offer.Keeps(l.now)}
 		l.after(l.trip/2+l.queued, nil, func() { l.receiver.Probed(l.now, probe) })
 	}
 	m := message(l.next, port, l.seq[port], size)
 	l.sent[l.next], l.seq[port] = m, l.seq[port]+uint32(size)
 	l.next.Counter++
-	if l.carry(m); l.offer.Keeps() {
+	if l.carry(m); l.offer.Keeps(l.now) {
 		if port != 0 {
 			l.store.Keep(l.now, 0, IDOf(m), len(m), m)
 		}
@@ -248,7 +248,7 @@ func TestACleanLineCarriesNothingMoreAndHoldsNothing(t *testing.T) {
 	if l.wait(time.Second); l.extra > 0 || l.longest[1] > 0 || l.receiver.WantsSealed() || l.arrived != 3000 {
 		t.Errorf("%d extra messages, and a wait of %v", l.extra, l.longest[1])
 	}
-	if l.offer.Keeps() {
+	if l.offer.Keeps(l.now) {
 		t.Error("the sender still keeps its messages")
 	}
 }
@@ -357,6 +357,35 @@ func TestCongestionStopsParity(t *testing.T) {
 	}
 	if l.upload(2000); l.protector.Wanted() {
 		t.Error("parity adds to a full queue")
+	}
+}
+
+func TestAnUploadAfterACleanOneIsRepairedFromItsStart(t *testing.T) {
+	l := newLine(t, 600*ms)
+	l.upload(20_000)
+	l.wait(2 * time.Second)
+	l.loses = losesEvery(100, 1)
+	l.upload(5000)
+	if l.wait(2 * time.Second); l.holes > 0 || l.counts.Repaired != 50 {
+		t.Errorf("TCP saw %d losses, and %+v", l.holes, l.counts)
+	}
+}
+
+func TestLossesThatGoOnAfterTheSenderHasSlowedAreTheLinesOwn(t *testing.T) {
+	l := newLine(t, 600*ms)
+	l.upload(20_000)
+	l.loses = losesEvery(50, 1)
+	l.upload(1000)
+	halfAsFast := func(packets int) {
+		for range packets {
+			l.upload(1)
+			l.wait(ms)
+		}
+	}
+	halfAsFast(1000)
+	before := l.holes
+	if halfAsFast(10_000); l.holes != before {
+		t.Errorf("TCP still saw %d losses", l.holes-before)
 	}
 }
 
