@@ -48,12 +48,10 @@ func (w *world) cutOffDelays() (delays []delay) {
 			continue
 		}
 		claims, signedAt := w.claims(c), ""
-		if first := w.firstBarred(c.device); first != nil {
-			if command := w.deciding(c, first.At.Add(w.Skew)); command != nil {
-				claims = append(claims, claim{w.handed(command), w.named([]string{command.Device})})
-				for _, desk := range w.named([]string{command.Device}) {
-					signedAt = desk.Site
-				}
+		if command := w.decider(c); command != nil {
+			claims = append(claims, claim{w.handed(command), w.named([]string{command.Device})})
+			for _, desk := range w.named([]string{command.Device}) {
+				signedAt = desk.Site
 			}
 		}
 		for _, d := range w.own {

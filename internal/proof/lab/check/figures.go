@@ -70,6 +70,10 @@ type Removal struct {
 	// Troubles names the faults that were in force, and Ways counts the devices by how the order came to them.
 	Troubles string         `json:"troubles,omitzero"`
 	Ways     map[string]int `json:"ways,omitzero"`
+	// Bulk is the size of this removal, or of one just before it, if that has hundreds of keys.
+	Bulk int `json:"bulk,omitzero"`
+	// Spare is like Time, but leaves out the devices whose machines had no cores to spare.
+	Spare time.Duration `json:"spare,omitzero"`
 	// Stragglers are the last few devices, the very last first.
 	Stragglers []Straggler `json:"stragglers,omitzero"`
 	// Each holds the time of each connected device, in rising order.
@@ -107,12 +111,14 @@ type Probes struct {
 func (w *world) figures() Figures {
 	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Peaks: w.peaks(), Loads: w.loads(), Phases: Phases{}}
 	f.Start, f.Silences = w.start(f.Phases), w.silences(f.Phases)
+	w.returns(f.Phases)
+	bulks := w.bulks()
 	for _, c := range w.changes {
 		for _, n := range c.effort {
 			f.Effort = max(f.Effort, n)
 		}
 		if c.removal {
-			f.Removals = append(f.Removals, w.removal(c, f.Phases)...)
+			f.Removals = append(f.Removals, w.removal(c, bulks, f.Phases)...)
 		} else if c.device != nil {
 			f.Adds = append(f.Adds, w.add(c)...)
 			w.join(c, &f)
@@ -159,17 +165,25 @@ func (w *world) connected(d, origin *device, start record.Time) period {
 	return gaps[0]
 }
 
-func (w *world) removal(c *change, phases Phases) []Removal {
+// decider returns the command that put a removal in force, or nil.
+func (w *world) decider(c *change) *record.Event {
+	if !c.removal {
+		return nil
+	}
 	first := w.firstBarred(c.device)
 	if first == nil {
 		return nil
 	}
-	command := w.deciding(c, first.At.Add(w.Skew))
+	return w.deciding(c, first.At.Add(w.Skew))
+}
+
+func (w *world) removal(c *change, bulks bulks, phases Phases) []Removal {
+	command := w.decider(c)
 	if command == nil || w.byName[command.Device] == nil {
 		return nil
 	}
 	thief, origin, start := c.device, w.byName[command.Device], w.handed(command)
-	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start), Sites: map[string]time.Duration{}, Troubles: w.troubles(start), Ways: map[string]int{}}
+	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start), Sites: map[string]time.Duration{}, Troubles: w.troubles(start), Bulk: bulks.ahead(start), Ways: map[string]int{}}
 	var all []Straggler
 	light := w.light(origin)
 	for _, d := range w.own {

@@ -63,6 +63,7 @@ func (r *Removal) add(o Removal) {
 	}
 	r.Unfinished, r.Victims, r.Reached = r.Unfinished+o.Unfinished, r.Victims+o.Victims, r.Reached+o.Reached
 	r.Each, r.Stragglers = append(r.Each, o.Each...), lastOf(append(r.Stragglers, o.Stragglers...))
+	r.Spare = max(r.Spare, o.Spare)
 	r.Unlogged = lastOf(append(r.Unlogged, o.Unlogged...))
 	for site, took := range o.Sites {
 		r.reach(site, took)

@@ -94,7 +94,7 @@ func essence(r Report) []string {
 		for _, s := range slices.Concat(x.Stragglers, x.Unlogged) {
 			last = append(last, s.Time)
 		}
-		x.Last, x.Stragglers, x.Unlogged = "", nil, nil
+		x.Last, x.Stragglers, x.Unlogged, x.Spare = "", nil, nil, 0 // for Spare, see the loads below
 		note("removal", x, last)
 	}
 	for _, a := range r.Faults {
@@ -110,7 +110,9 @@ func essence(r Report) []string {
 	note("start", r.Start.LastDaemon, r.Start.LastLease, sorted(r.Start.Waits))
 	// A machine's load is dealt to any, and each knows only its own.
 	r.Phases = maps.Clone(r.Phases)
-	maps.DeleteFunc(r.Phases, func(c Class, _ Histogram) bool { return c.Phase == calmSpare || c.Phase == faultySpare })
+	maps.DeleteFunc(r.Phases, func(c Class, _ Histogram) bool {
+		return slices.Contains([]phase{calmSpare, faultySpare, bulkySpare, returnSpare}, c.Phase)
+	})
 	note("phases", r.Phases, r.Silences, r.Start.Unleased)
 	note("changes", r.Adds, sorted(r.Joins), sorted(r.Fetches), r.CatchUps, r.Effort)
 	note("traffic", r.Probes, sorted(r.Losses), sorted(r.Recoveries), times(r.Overall))

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"qmesh/internal/proof/lab/record"
 )
@@ -25,6 +24,11 @@ const (
 	faultyBar
 	faultySpare
 	faultyEntry
+	bulkyBar
+	bulkySpare
+	bulkyEntry
+	returnBar
+	returnSpare
 	longestSilence
 )
 
@@ -32,6 +36,8 @@ var phaseNames = [...]string{
 	"start: first process to each", "start: process to ready", "start: ready to lease", "start: first process to lease",
 	"calm: signature to bar", "calm: the same, with cores to spare", "calm: signature to entry",
 	"faults: signature to bar", "faults: the same, with cores to spare", "faults: signature to entry",
+	"bulk: signature to bar", "bulk: the same, with cores to spare", "bulk: signature to entry",
+	"missed: return to bar", "missed: the same, with cores to spare",
 	"each flow's longest silence",
 }
 
@@ -161,7 +167,8 @@ func (r Report) Breakdown() string {
 			for _, way := range slices.Sorted(maps.Keys(x.Ways)) {
 				ways = append(ways, fmt.Sprint(x.Ways[way], " ", way))
 			}
-			row("removal of "+x.Device, "at %.3fs, %s: %s; light is at most %s; entry last %s", x.At.Seconds(), cmp.Or(x.Troubles, "calm"), histogramOf(x.Each), brief(x.Light), brief(x.Entry))
+			row("removal of "+x.Device, "at %.3fs, %s: %s; with cores to spare last %s; light is at most %s; entry last %s",
+				x.At.Seconds(), x.setting(), histogramOf(x.Each), brief(x.Spare), brief(x.Light), brief(x.Entry))
 			row("  came", "%s", strings.Join(ways, ", "))
 			writeStragglers(row, slices.Concat(x.Stragglers, x.Unlogged))
 		}
@@ -175,25 +182,4 @@ func writeStragglers(row row, stragglers []Straggler) {
 			row("", "  %s", why)
 		}
 	}
-}
-
-// settling is how long after a fault a removal does not count as calm, and how long before one.
-const settling, looming = 3 * time.Second, time.Second
-
-// troubles says which of the scenario's faults were in force around a removal's start, or nothing.
-func (w *world) troubles(start record.Time) string {
-	around := period{start.Add(-settling), start.Add(looming)}
-	var absent, facts []string
-	for _, d := range w.struck {
-		if slices.ContainsFunc(slices.Concat(d.absent(), d.deaf, d.upsets), func(p period) bool { return p.from > w.run.from && periods{p}.touch(around) }) {
-			absent = append(absent, d.Name)
-		}
-	}
-	if slices.Sort(absent); len(absent) > 0 {
-		facts = append(facts, fmt.Sprintf("%d struck (%s)", len(absent), strings.Join(absent[max(0, len(absent)-4):], " ")))
-	}
-	if slices.ContainsFunc(w.cutsOf[planned], func(c *cut) bool { return periods{c.period}.touch(around) }) {
-		facts = append(facts, "a cut")
-	}
-	return strings.Join(facts, " and ")
 }

@@ -62,7 +62,7 @@ func TestBreakdownFollowsAnOrderBack(t *testing.T) {
 			"entry last 700 ms", "700 ms: for the entry, non-voucher", "1 by datagram from a gateway", "which was up to 97% busy", "burst of loss from 90 ms for 100 ms",
 			"b-gateway barred at 100 ms by datagram (wire 60 ms, unread 3.0 ms, gate 1.0 ms) from a-1",
 		},
-		"faults": {"1 struck (a-2)", "faults: the same, with cores to spare", "last 100 ms, of 7;"},
+		"faults": {"1 struck (a-2)", "faults: the same, with cores to spare", "last 100 ms, of 7;", "with cores to spare last 100 ms"},
 	} {
 		s := story{*copied(&s.Record)}
 		if phase == "faults" {
@@ -75,6 +75,22 @@ func TestBreakdownFollowsAnOrderBack(t *testing.T) {
 			if !strings.Contains(text, want) {
 				t.Errorf("the breakdown lacks %q:\n%s", want, text)
 			}
+		}
+	}
+}
+
+func TestBreakdownKeepsBulkAndReturnsApart(t *testing.T) {
+	s := goodStory()
+	s.find(record.Listed, "a-gateway").Removes = map[string][]string{"c0ffee0123": append(make([]string, 299), "thief")}
+	s.fault(8, record.Paused, "a-2")
+	s.fault(12, record.Resumed, "a-2")
+	for _, kind := range []record.Kind{record.Barred, record.Saved, record.Accepted} {
+		s.find(kind, "a-2").At = at(12.4)
+	}
+	text := strings.Join(strings.Fields(s.check().Breakdown()), " ")
+	for _, want := range []string{"bulk: signature to bar", "1 struck (a-2), with 300 keys", "missed: return to bar half 400 ms, 90% 400 ms, 99% 400 ms, last 400 ms, of 1 "} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the breakdown lacks %q:\n%s", want, text)
 		}
 	}
 }

@@ -107,10 +107,7 @@ func (w *world) why(d *device, p period) []string {
 
 // trace adds a device's part in a removal to the phases.
 func (w *world) trace(r *Removal, c *change, d *device, connected period, took, light time.Duration, phases Phases) {
-	bar, spare, entry := calmBar, calmSpare, calmEntry
-	if r.Troubles != "" {
-		bar, spare, entry = faultyBar, faultySpare, faultyEntry
-	}
+	bar, spare, entry := r.phases()
 	hops := w.route(d, c.device)
 	shares := routeShares(hops, connected.from, took)
 	if phases.at(bar, d).note(took, light, shares); len(hops) > 0 {
@@ -118,6 +115,7 @@ func (w *world) trace(r *Removal, c *change, d *device, connected period, took, 
 	}
 	if w.hadSpareCores(d, period{connected.from, connected.from.Add(took)}) {
 		phases.at(spare, d).note(took, light, shares)
+		r.Spare = max(r.Spare, took)
 	}
 	if c.entry == nil {
 		return
