@@ -149,7 +149,7 @@ func (r *Replica) review(links ...*link) {
 // chooseFeed decides whom to follow. Vouchers follow each other, and any other
 // device follows its nearest voucher alone, so that it receives each object
 // once. Below the top tier of a large site, one device in the tier above takes
-// that voucher's place. A device with neither follows every neighbour. A silent peer counts only if all are.
+// that voucher's place, or joins it if it is off site. A device with neither follows every neighbour. A silent peer counts only if all are.
 func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	ros := r.ledger.Roster()
 	isVoucher := ros.Authority().IsVoucher
@@ -166,27 +166,38 @@ func (r *Replica) chooseFeed() (follows func(*link) bool) {
 	if around := r.v.around; around != nil && around.Tier > 0 {
 		above = lists.Among(around.Above, r.members())
 	}
-	if r.soleFeed = len(above)+len(vouchers) > 0 && !isVoucher(r.self); r.soleFeed && len(vouchers) == 0 {
-		r.feed = above[0]
-		return func(l *link) bool { return l.peer == r.feed }
-	}
-	if len(vouchers) == 0 {
+	r.soleFeed = len(above)+len(vouchers) > 0 && !isVoucher(r.self)
+	if len(vouchers) == 0 && !r.soleFeed {
 		r.feed = wire.Key{}
 		if i := slices.IndexFunc(links, func(l *link) bool { return l.admitted }); i >= 0 {
 			r.feed = links[i].peer
 		}
 		return func(l *link) bool { return len(links) == len(r.links) || !r.isSilent(l) }
 	}
-	if len(vouchers) > 1 {
-		vouchers = ros.AnchorsAmong(r.self, r.answering(vouchers))
-	}
-	if len(vouchers) > 0 {
-		r.feed = vouchers[0]
-	}
-	if isVoucher(r.self) {
+	voucher := r.nearestOf(vouchers)
+	if r.feed = voucher; isVoucher(r.self) {
 		return func(l *link) bool { return l.voucher }
 	}
-	return func(l *link) bool { return l.peer == r.feed }
+	if len(above) > 0 && !r.near(voucher) { // a link to a hub may be its site's only way out, or only a visit
+		r.feed = above[0]
+	}
+	return func(l *link) bool { return l.peer == r.feed || l.peer == voucher }
+}
+
+// nearestOf returns one of some vouchers, or zero if there are none. It prefers those that answer, and then those on the LAN.
+func (r *Replica) nearestOf(vouchers []wire.Key) wire.Key {
+	ros := r.ledger.Roster()
+	if len(vouchers) > 1 {
+		vouchers = r.answering(vouchers)
+		if near := lists.Filter(vouchers, r.near); len(near) > 0 && !ros.Authority().IsVoucher(r.self) {
+			vouchers = near
+		}
+		vouchers = ros.AnchorsAmong(r.self, vouchers)
+	}
+	if len(vouchers) == 0 {
+		return wire.Key{}
+	}
+	return vouchers[0]
 }
 
 // isSilent reports whether a link's peer has stopped answering checks.
