@@ -33,6 +33,14 @@ type Surroundings struct {
 	Inner bool
 	// Congested is set if a hub has lately said that its uplink is full.
 	Congested bool
+	// Leads lists the hubs that a lone device should fetch entries from without a link, the best first.
+	Leads []Lead
+}
+
+// A Lead is a hub that says that its log has some length.
+type Lead struct {
+	Hub    wire.Key
+	Length uint64
 }
 
 // OnDuty returns the hubs in the order in which they take on duties.

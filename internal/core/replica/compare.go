@@ -67,10 +67,14 @@ func (r *Replica) shown(l *link) *listing {
 // compare sends a digest to each peer that has not had it. Silence means equal.
 func (r *Replica) compare() {
 	for _, l := range r.links {
-		if d := r.shown(l).digest; l.member && (l.told != d || r.now.Boot-l.toldAt >= idleDigest) {
-			l.told, l.toldAt = d, r.now.Boot
-			r.send(l.peer, Frame(KindDigest, d[:]))
-		}
+		r.tellDigest(l)
+	}
+}
+
+func (r *Replica) tellDigest(l *link) {
+	if d := r.shown(l).digest; l.member && (l.told != d || r.now.Boot-l.toldAt >= idleDigest) {
+		l.told, l.toldAt = d, r.now.Boot
+		r.send(l.peer, Frame(KindDigest, d[:]))
 	}
 }
 

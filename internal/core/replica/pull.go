@@ -63,6 +63,7 @@ type puller struct {
 	// raceAt is when another link may next be raced against a slow answer, and raceGap how long before that the last was.
 	raceAt, raceGap time.Duration
 	sparing         sparing
+	overdue         overdue
 	// levelled holds the members that Level has asked.
 	levelled map[wire.Key]levelling
 }
@@ -89,6 +90,8 @@ func (r *Replica) fetch() {
 	r.renewSparing()
 	r.fetchFrom(true)
 	r.fetchFrom(false)
+	r.compareIfOverdue()
+	r.followLeads()
 	if r.hint != (wire.Key{}) && r.due(r.hintAt) && !r.awaitsSpared() {
 		r.sendDirect(r.hint, r.pullMessage(nil, directBudget))
 		r.hint = wire.Key{}

@@ -23,10 +23,11 @@ import (
 // Links is whom a device has chosen to turn to.
 type Links struct {
 	directory.Links
-	// Tier, Above and Congested are those of lease.Surroundings.
+	// Tier, Above, Congested and Leads are those of lease.Surroundings.
 	Tier      int
 	Above     []wire.Key
 	Congested bool
+	Leads     []lease.Lead
 }
 
 // ForReplica returns what the replica is to know of a device's place.
@@ -39,7 +40,7 @@ func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundi
 	}
 	return lease.Surroundings{
 		Sources: l.Sources, Followers: l.Followers, Silent: l.Silent, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
-		Tier: l.Tier, Above: l.Above, Congested: l.Congested,
+		Tier: l.Tier, Above: l.Above, Congested: l.Congested, Leads: l.Leads,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
 	}
@@ -58,7 +59,7 @@ func (n *Node) choose() {
 	if n.hubs.HasSelf() {
 		n.callers.Recount()
 	}
-	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Links: n.chooser.Links()}
+	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Leads: n.leads.List(), Links: n.chooser.Links()}
 	l.Ration, l.Enlisted = n.uplink.Ration(), v.Alarm == footing.Enlisted && n.ev.InLargeMesh()
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
@@ -76,6 +77,7 @@ func (n *Node) tendSpares() {
 		n.chooser.Spares.Tell(n.held.Digest())
 	} else {
 		n.chooser.Spares.Tend()
+		n.leads.Tend()
 	}
 }
 
