@@ -133,7 +133,14 @@ func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
 }
 
 func TestASiteReturnsThroughAFew(t *testing.T) {
+	for _, phase := range []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second} { // of the checks, when it is cut off
+		t.Run(phase.String(), func(t *testing.T) { returnThroughAFew(t, phase) })
+	}
+}
+
+func returnThroughAFew(t *testing.T, phase time.Duration) {
 	w := coOp(t)
+	w.pass(phase)
 	w.drops = func(from, to *device, _ Send) bool { return (from.site == 20) != (to.site == 20) }
 	order := w.sites[30][1].sign()
 	w.pass(time.Minute)

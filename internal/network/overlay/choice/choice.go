@@ -33,6 +33,8 @@ type Chooser struct {
 
 	plan   plan
 	border border
+	// Needs are those that the last choice was made for.
+	Needs Needs
 	// Transients are the peers that it links to for a while.
 	Transients *Transients
 	// Spares are a lone device's hubs but the first.
@@ -60,6 +62,7 @@ func (c *Chooser) Choose(needs Needs) bool {
 		c.Transients.forgetSeated()
 	}
 	was := c.place.Sources
+	c.Needs = needs
 	c.clear()
 	c.takeUsualSources(needs)
 	c.border.noteAnswer()
