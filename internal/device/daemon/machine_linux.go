@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"io/fs"
+	"math"
 	"os"
 	"path"
 	"strconv"
@@ -15,12 +17,21 @@ func machineMemory() int64 {
 	if unix.Sysinfo(&info) != nil {
 		return 0
 	}
-	most := int64(info.Totalram) * int64(info.Unit) //nolint:gosec // no machine has that much
 	groups, _ := os.ReadFile("/proc/self/cgroup")
 	_, group, _ := strings.Cut(string(groups), "0::")
-	text, _ := os.ReadFile(path.Join("/sys/fs/cgroup", strings.TrimSpace(group), "memory.max"))
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil { // it is "max" if there is none
-		most = min(most, limit)
+	return min(int64(info.Totalram)*int64(info.Unit), groupMemory(os.DirFS("/sys/fs/cgroup"), strings.TrimSpace(group))) //nolint:gosec // no machine has that much
+}
+
+// groupMemory returns the least limit of a control group and those above it.
+func groupMemory(groups fs.FS, group string) int64 {
+	most := int64(math.MaxInt64)
+	for group = path.Join("/", group); ; group = path.Dir(group) {
+		text, _ := fs.ReadFile(groups, path.Join(".", group, "memory.max"))
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil { // it is "max" if there is none
+			most = min(most, limit)
+		}
+		if group == "/" {
+			return most
+		}
 	}
-	return most
 }
