@@ -86,6 +86,15 @@ func (r *Reader) head() (major byte, n uint64) {
 }
 
 func (r *Reader) expect(want byte) uint64 {
+	if rest := r.rest; len(rest) > 1 { // nearly every head has one or two bytes
+		if n := rest[0] - want<<5; n < 24 {
+			r.rest = rest[1:]
+			return uint64(n)
+		} else if n == 24 && rest[1] >= 24 {
+			r.rest = rest[2:]
+			return uint64(rest[1])
+		}
+	}
 	if major, n := r.head(); r.Require(major == want) {
 		return n
 	}

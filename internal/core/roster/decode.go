@@ -26,6 +26,13 @@ func decodeMember(record []byte) *Member {
 }
 
 func (d *memberDecoder) decode(record []byte, m *Member) error {
+	name, err := d.decodeNameless(record, m)
+	m.Name = string(name)
+	return err
+}
+
+// decodeNameless leaves the name in the record, and so makes no garbage for most members.
+func (d *memberDecoder) decodeNameless(record []byte, m *Member) (name []byte, err error) {
 	r := wire.NewReader(record)
 	*m = Member{}
 	const required = 5 // the fields up to Networks
@@ -39,7 +46,7 @@ func (d *memberDecoder) decode(record []byte, m *Member) error {
 		case 2:
 			r.Bytes(m.Tunnel[:])
 		case 3:
-			m.Name = string(r.Text())
+			name = r.Text()
 		case 4:
 			var addr [4]byte
 			r.Bytes(addr[:])
@@ -74,7 +81,7 @@ func (d *memberDecoder) decode(record []byte, m *Member) error {
 		}
 	}
 	r.Require(last >= required)
-	return r.Close()
+	return name, r.Close()
 }
 
 func (d *memberDecoder) names(r *wire.Reader) []string {

@@ -219,11 +219,12 @@ func takeCensus(records iter.Seq[trie.Cursor], about int) census {
 	c := census{names: room(), addrs: room(), tunnels: room(), homes: map[string]int{}, expiries: map[Expiry]int{}}
 	decoder, m := newMemberDecoder(), new(Member)
 	for at := range records {
-		if c.err = decoder.decode(at.Record, m); c.err != nil {
+		var name []byte
+		if name, c.err = decoder.decodeNameless(at.Record, m); c.err != nil {
 			break
 		}
 		addr := m.Addr.As4()
-		c.names, c.addrs = append(c.names, clueTo(m.Key, []byte(m.Name))), append(c.addrs, clueTo(m.Key, addr[:]))
+		c.names, c.addrs = append(c.names, clueTo(m.Key, name)), append(c.addrs, clueTo(m.Key, addr[:]))
 		if c.tunnels = append(c.tunnels, clueTo(m.Key, m.Tunnel[:])); m.Phone() {
 			c.phones = append(c.phones, clueTo(m.Key, m.Via[:]))
 		}
