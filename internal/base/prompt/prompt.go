@@ -10,20 +10,25 @@ import (
 	"time"
 )
 
-// unfinished counts the work that Go has started.
+// unfinished counts the work that Go and Hurry have started.
 var unfinished atomic.Int32
 
-// lingering is set while the process may be ahead only for that work.
-var lingering atomic.Bool
+// awaiting is set during an Await, which must hear when such work begins and ends.
+var awaiting atomic.Bool
 
-// Go runs work in a goroutine. If the process is ahead, it stays so until that has ended.
+// Go runs work in a goroutine. If the process has a Waiter, it is ahead until that has ended.
 func Go(work func()) {
-	unfinished.Add(1)
+	count(+1)
 	go func() {
-		if work(); unfinished.Add(-1) == 0 && lingering.Load() {
-			Interrupt()
-		}
+		defer count(-1)
+		work()
 	}()
+}
+
+func count(works int32) {
+	if unfinished.Add(works); awaiting.Load() {
+		Interrupt()
+	}
 }
 
 // Anybody can send datagrams. So the process may be ahead for one part in share of one core's time, and save up to burst of it.

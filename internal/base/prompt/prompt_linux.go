@@ -18,8 +18,11 @@ const glance = 100 * time.Millisecond
 // These are nicenesses. A thread inherits that of the one that starts it.
 const ahead, usual = -20, 0
 
-// taken is held by the process's one Waiter.
-var taken sync.Mutex
+var (
+	changing sync.Mutex
+	// taken is set while the process has its one Waiter, and hurried while it is ahead without one.
+	taken, hurried bool
+)
 
 // bell interrupts a wait. It is never closed, so it may be rung at any time.
 var bell = sync.OnceValues(func() (int, error) { return unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK) })
@@ -39,24 +42,56 @@ type Waiter struct {
 // NewWaiter gives the calling goroutine a thread of its own, until Close. It returns nil if the process
 // has a Waiter, if the system does not let it go ahead, or if it was started with another priority than the usual.
 func NewWaiter() *Waiter {
+	changing.Lock()
+	defer changing.Unlock()
+	w := newWaiter()
+	taken = taken || w != nil
+	return w
+}
+
+// newWaiter needs changing.
+func newWaiter() *Waiter {
 	rung, err := bell()
-	if err != nil || !taken.TryLock() {
+	if err != nil || taken {
 		return nil
 	}
 	runtime.LockOSThread()
-	if was, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && 20-was == usual {
+	if was, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && (20-was == usual || hurried) {
 		if threads, err := unix.Open("/proc/self/task", unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
-			w := &Waiter{self: uintptr(unix.Gettid()), threads: uintptr(threads)}
+			w := &Waiter{self: uintptr(unix.Gettid()), threads: uintptr(threads), raised: hurried, metered: processorTime()}
 			w.polled = [2]unix.PollFd{{Events: unix.POLLIN}, {Fd: int32(rung), Events: unix.POLLIN}} //nolint:gosec // a descriptor
 			if w.listsItself() && schedule(w.self, ahead) {
+				hurried = false
 				return w
 			}
 			_ = unix.Close(threads)
 		}
 	}
 	runtime.UnlockOSThread()
-	taken.Unlock()
 	return nil
+}
+
+// Hurry puts a process that has no Waiter yet ahead, until done. A Waiter that is made meanwhile holds it to the allowance.
+func Hurry() (done func()) {
+	changing.Lock()
+	defer changing.Unlock()
+	if w := newWaiter(); w != nil {
+		w.scheduleOthers(ahead)
+		w.release()
+		hurried = true
+	}
+	count(+1)
+	return func() {
+		changing.Lock()
+		defer changing.Unlock()
+		if count(-1); !hurried {
+			return
+		}
+		if w := newWaiter(); w != nil {
+			w.demote()
+			w.release()
+		}
+	}
 }
 
 // listsItself is false if /proc is that of another namespace, whose numbers mean other threads here.
@@ -68,10 +103,16 @@ func (w *Waiter) listsItself() bool {
 
 // Close leaves every thread at the usual priority.
 func (w *Waiter) Close() {
+	changing.Lock()
+	defer changing.Unlock()
 	w.demote()
+	w.release()
+	taken = false
+}
+
+func (w *Waiter) release() {
 	_ = unix.Close(int(w.threads)) //nolint:gosec // a descriptor
 	runtime.UnlockOSThread()
-	taken.Unlock()
 }
 
 // Interrupt ends the Waiter's present or next Await. Any goroutine may call it.
@@ -88,11 +129,13 @@ func (w *Waiter) Await(fd uintptr, deadline time.Time) {
 	if w.demoted && w.allowance.lasts(now) {
 		w.demoted = !schedule(w.self, ahead)
 	}
-	lingering.Store(w.raised)
-	defer lingering.Store(false)
-	stay := w.raised && unfinished.Load() > 0
-	lingering.Store(stay)
+	awaiting.Store(true)
+	defer awaiting.Store(false)
+	working := unfinished.Load() > 0
+	stay := working && w.raised
 	switch {
+	case working && !w.raised && !w.demoted:
+		deadline = now
 	case stay:
 		deadline = sooner(deadline, now.Add(glance))
 	case !w.allowance.lasts(now):

@@ -3,13 +3,14 @@ package prompt
 import (
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func newWaiter(t *testing.T) (w *Waiter, silent uintptr) {
+func waiterFor(t *testing.T) (w *Waiter, silent uintptr) {
 	if w = NewWaiter(); w == nil {
 		t.Skip("this process may not raise its priority")
 	}
@@ -56,7 +57,7 @@ func wakeOnce(w *Waiter, fd uintptr, seen func(ahead int) bool) {
 }
 
 func TestTheProcessIsAheadOnlyWhileItIsAwake(t *testing.T) {
-	w, fd := newWaiter(t)
+	w, fd := waiterFor(t)
 	if NewWaiter() != nil {
 		t.Fatal("a process has two Waiters")
 	}
@@ -68,7 +69,7 @@ func TestTheProcessIsAheadOnlyWhileItIsAwake(t *testing.T) {
 }
 
 func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
-	w, fd := newWaiter(t)
+	w, fd := waiterFor(t)
 	w.Await(fd, time.Now())
 	finish, least := make(chan struct{}), make(chan int, 1)
 	Go(func() {
@@ -90,7 +91,7 @@ func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
 }
 
 func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
-	w, fd := newWaiter(t)
+	w, fd := waiterFor(t)
 	w.Await(fd, time.Now())
 	w.metered -= time.Hour
 	if w.Charge(); threadsAhead() != 0 {
@@ -103,4 +104,35 @@ func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
 	if w.Await(fd, time.Now()); threadsAhead() < 2 {
 		t.Error("the process is not ahead once it has earned that again")
 	}
+}
+
+func TestWorkFromElsewherePutsTheProcessAhead(t *testing.T) {
+	w, fd := waiterFor(t)
+	ended := make(chan struct{})
+	go Go(func() {
+		for threadsAhead() < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		close(ended)
+	})
+	for w.Await(fd, time.Time{}); unfinished.Load() > 0; w.Await(fd, time.Now().Add(time.Millisecond)) {
+		w.allowance, w.metered = allowance{}, processorTime()
+	}
+	<-ended
+}
+
+func TestAHurryEndsWithOrWithoutAWaiter(t *testing.T) {
+	done := Hurry()
+	was := threadsAhead()
+	if done(); threadsAhead() != 0 {
+		t.Errorf("%d threads are still ahead", threadsAhead())
+	}
+	done = sync.OnceFunc(Hurry())
+	defer done()
+	w, fd := waiterFor(t)
+	if was < 2 {
+		t.Errorf("%d threads were ahead", was)
+	}
+	done()
+	wakeOnce(w, fd, func(ahead int) bool { return ahead == 1 })
 }

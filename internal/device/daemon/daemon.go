@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/prompt"
 	"qmesh/internal/base/side"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
@@ -102,6 +103,9 @@ func Start(cfg Config) (*Daemon, error) {
 	if err := directory.CheckAddrs(cfg.Endpoints); err != nil {
 		return nil, err
 	}
+	if slowToRestart(cfg.Dir) {
+		defer time.AfterFunc(catchUp, prompt.Hurry()) // so the hurry begins now, and the timer once the device is online
+	}
 	d, err := openAlone(cfg)
 	if err != nil {
 		return nil, err
@@ -120,6 +124,17 @@ func Start(cfg Config) (*Daemon, error) {
 		_ = d.Close()     // Err reports the cause
 	}()
 	return d, nil
+}
+
+// catchUp is how long a device stays ahead of other programs once it is online, to fetch the removals that it missed.
+const catchUp = 2 * time.Second
+
+// slowToRestart reports whether a device has run before, and has so much to load that it would be deaf for seconds on a busy machine.
+func slowToRestart(dir string) bool {
+	const muchToLoad = 8 << 20
+	database, err := os.Stat(filepath.Join(dir, store.DatabaseFile))
+	_, neverRan := os.Stat(filepath.Join(dir, store.BarsFile))
+	return err == nil && neverRan == nil && database.Size() >= muchToLoad
 }
 
 // openAlone waits for as long as a command has the directory open, which may be
