@@ -73,7 +73,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		payload := abridge(b).EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
-		u := Urgent{Body: Frame(KindUrgent, payload), Brief: briefOf(b, r.dictionary()), From: from, Old: l != nil && l.length > length}
+		u := Urgent{Body: Frame(KindUrgent, payload), Brief: briefOf(b, dictionary(r.ledger.Roster(), nil)), From: from, Old: l != nil && l.length > length}
 		if len(b.Proofs)+len(news.Suspended) == 0 {
 			u.Bars = news.Barred
 		}
