@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os/exec"
 	"time"
+
+	"qmesh/internal/base/prompt"
 )
 
 const timeout = 10 * time.Second
@@ -21,7 +23,15 @@ func Run(name string, args ...string) error {
 func Output(name string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	said, err := exec.CommandContext(ctx, name, args...).CombinedOutput()
+	var output bytes.Buffer
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Stdout, cmd.Stderr = &output, &output
+	err := cmd.Start()
+	if err == nil {
+		prompt.Disown(cmd.Process.Pid)
+		err = cmd.Wait()
+	}
+	said := output.Bytes()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", bytes.TrimSpace(fmt.Appendf(nil, "%s %.200s", name, bytes.Join(bytes.Fields(said), []byte(" ")))), err)
 	}

@@ -2,7 +2,7 @@
 //
 // One thread of high priority is not enough. It would wait for the process's other threads, which hold Go's processors,
 // the collector's pauses and ordinary locks. So the thread that wakes raises them all before it asks the runtime for
-// anything, and lowers them before it sleeps. That takes Linux, and the right to a niceness of -20. See journal/crowded-cores.md.
+// anything, and lowers them before it sleeps. That takes Linux, and the right to a niceness of -10. See journal/crowded-cores.md.
 package prompt
 
 import (
@@ -32,7 +32,8 @@ func count(works int32) {
 }
 
 // Anybody can send datagrams. So the process may be ahead for one part in share of one core's time, and save up to burst of it.
-const share, burst = 10, 200 * time.Millisecond
+// That is many small orders, and only the start of a large one.
+const share, burst = 10, 20 * time.Millisecond
 
 // An allowance is the moment by which the processor time that was used ahead has been earned.
 type allowance struct{ earned time.Time }

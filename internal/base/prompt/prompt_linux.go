@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,16 +14,19 @@ import (
 )
 
 // glance is how often a Waiter charges for the work that Go has started.
-const glance = 100 * time.Millisecond
+const glance = 50 * time.Millisecond
 
 // These are nicenesses. A thread inherits that of the one that starts it.
-const ahead, usual = -20, 0
+const ahead, usual = -10, 0
 
 var (
 	changing sync.Mutex
 	// taken is set while the process has its one Waiter, and hurried while it is ahead without one.
 	taken, hurried bool
 )
+
+// hurries counts the calls of Hurry that are not done.
+var hurries atomic.Int32
 
 // bell interrupts a wait. It is never closed, so it may be rung at any time.
 var bell = sync.OnceValues(func() (int, error) { return unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK) })
@@ -71,7 +75,7 @@ func newWaiter() *Waiter {
 	return nil
 }
 
-// Hurry puts a process that has no Waiter yet ahead, until done. A Waiter that is made meanwhile holds it to the allowance.
+// Hurry puts a process that has no Waiter yet ahead until done, whatever that uses.
 func Hurry() (done func()) {
 	changing.Lock()
 	defer changing.Unlock()
@@ -80,10 +84,12 @@ func Hurry() (done func()) {
 		w.release()
 		hurried = true
 	}
+	hurries.Add(1)
 	count(+1)
 	return func() {
 		changing.Lock()
 		defer changing.Unlock()
+		hurries.Add(-1)
 		if count(-1); !hurried {
 			return
 		}
@@ -113,6 +119,15 @@ func (w *Waiter) Close() {
 func (w *Waiter) release() {
 	_ = unix.Close(int(w.threads)) //nolint:gosec // a descriptor
 	runtime.UnlockOSThread()
+}
+
+// Disown gives a process that this one has just started the usual priority, if it has inherited the high one.
+func Disown(pid int) {
+	changing.Lock()
+	defer changing.Unlock()
+	if was, err := unix.Getpriority(unix.PRIO_PROCESS, pid); err == nil && 20-was == ahead && (taken || hurried) {
+		schedule(uintptr(pid), usual)
+	}
 }
 
 // Interrupt ends the Waiter's present or next Await. Any goroutine may call it.
@@ -167,7 +182,9 @@ func (w *Waiter) Charge() {
 		return
 	}
 	now, used := time.Now(), processorTime()
-	w.allowance.spend(now, used-w.metered)
+	if hurries.Load() == 0 {
+		w.allowance.spend(now, used-w.metered)
+	}
 	if w.metered = used; !w.allowance.lasts(now) {
 		w.demote()
 	}

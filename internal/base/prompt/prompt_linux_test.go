@@ -2,6 +2,7 @@ package prompt
 
 import (
 	"os"
+	"os/exec"
 	"strconv"
 	"sync"
 	"testing"
@@ -20,6 +21,12 @@ func waiterFor(t *testing.T) (w *Waiter, silent uintptr) {
 	}
 	t.Cleanup(func() { w.Close(); r.Close(); end.Close() })
 	return w, r.Fd()
+}
+
+// awaitAfresh is Await with an allowance that no slow machine uses up.
+func awaitAfresh(w *Waiter, fd uintptr, deadline time.Time) {
+	w.allowance, w.metered = allowance{}, processorTime()+time.Hour
+	w.Await(fd, deadline)
 }
 
 // threadsAhead counts them.
@@ -45,9 +52,7 @@ func wakeOnce(w *Waiter, fd uintptr, seen func(ahead int) bool) {
 		Interrupt()
 	}()
 	for {
-		w.allowance = allowance{} // which a slow machine would use up
-		w.metered = processorTime()
-		w.Await(fd, time.Time{})
+		awaitAfresh(w, fd, time.Time{})
 		select {
 		case <-done:
 			return
@@ -62,7 +67,7 @@ func TestTheProcessIsAheadOnlyWhileItIsAwake(t *testing.T) {
 		t.Fatal("a process has two Waiters")
 	}
 	threads, _ := os.ReadDir("/proc/self/task")
-	if w.Await(fd, time.Now()); threadsAhead() < len(threads) {
+	if awaitAfresh(w, fd, time.Now()); threadsAhead() < len(threads) {
 		t.Errorf("%d of %d threads are ahead", threadsAhead(), len(threads))
 	}
 	wakeOnce(w, fd, func(ahead int) bool { return ahead == 1 })
@@ -70,7 +75,7 @@ func TestTheProcessIsAheadOnlyWhileItIsAwake(t *testing.T) {
 
 func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
 	w, fd := waiterFor(t)
-	w.Await(fd, time.Now())
+	awaitAfresh(w, fd, time.Now())
 	finish, least := make(chan struct{}), make(chan int, 1)
 	Go(func() {
 		for n := threadsAhead(); ; n = min(n, threadsAhead()) {
@@ -82,8 +87,7 @@ func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
 			}
 		}
 	})
-	w.metered = processorTime()
-	w.Await(fd, time.Now().Add(10*time.Millisecond))
+	awaitAfresh(w, fd, time.Now().Add(10*time.Millisecond))
 	if close(finish); <-least < 2 {
 		t.Error("the work fell behind before it had ended")
 	}
@@ -92,7 +96,7 @@ func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
 
 func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
 	w, fd := waiterFor(t)
-	w.Await(fd, time.Now())
+	awaitAfresh(w, fd, time.Now())
 	w.metered -= time.Hour
 	if w.Charge(); threadsAhead() != 0 {
 		t.Errorf("%d threads are ahead", threadsAhead())
@@ -100,8 +104,7 @@ func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
 	if w.Await(fd, time.Now()); threadsAhead() != 0 {
 		t.Errorf("the next datagram put %d threads ahead", threadsAhead())
 	}
-	w.allowance = allowance{}
-	if w.Await(fd, time.Now()); threadsAhead() < 2 {
+	if awaitAfresh(w, fd, time.Now()); threadsAhead() < 2 {
 		t.Error("the process is not ahead once it has earned that again")
 	}
 }
@@ -115,8 +118,8 @@ func TestWorkFromElsewherePutsTheProcessAhead(t *testing.T) {
 		}
 		close(ended)
 	})
-	for w.Await(fd, time.Time{}); unfinished.Load() > 0; w.Await(fd, time.Now().Add(time.Millisecond)) {
-		w.allowance, w.metered = allowance{}, processorTime()
+	for w.Await(fd, time.Time{}); unfinished.Load() > 0; {
+		awaitAfresh(w, fd, time.Now().Add(time.Millisecond))
 	}
 	<-ended
 }
@@ -135,4 +138,17 @@ func TestAHurryEndsWithOrWithoutAWaiter(t *testing.T) {
 	}
 	done()
 	wakeOnce(w, fd, func(ahead int) bool { return ahead == 1 })
+}
+
+func TestAProgramThatWasStartedAheadDoesNotStayThere(t *testing.T) {
+	waiterFor(t)
+	cmd := exec.CommandContext(t.Context(), "sleep", "600")
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	Disown(cmd.Process.Pid)
+	attr, err := unix.SchedGetAttr(cmd.Process.Pid, 0)
+	if _, _ = cmd.Process.Kill(), cmd.Wait(); err != nil || attr.Nice != usual {
+		t.Errorf("it has %+v: %v", attr, err)
+	}
 }

@@ -7,3 +7,6 @@ func Interrupt() {}
 
 // Hurry does nothing on this system.
 func Hurry() (done func()) { return func() {} }
+
+// Disown does nothing on this system.
+func Disown(int) {}
