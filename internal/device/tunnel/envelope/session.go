@@ -37,6 +37,8 @@ type Handshake struct {
 	Life uint64 `cbor:"10,keyasint,omitempty"`
 	// Sent is the initiator's uptime when it sent this copy of its initiation.
 	Sent time.Duration `cbor:"11,keyasint,omitempty"`
+	// Started is how long ago the sender started, if it has just done so.
+	Started time.Duration `cbor:"17,keyasint,omitempty"`
 }
 
 // An Initiation asks for a session. Its Nonce is that of a Challenge, if it has had one.

@@ -47,6 +47,8 @@ type Peer struct {
 	ackAt         moment // when its data draws a keepalive at once, or 0 if we have sent data since its last
 	alarm         moment // when timer fires, or 0
 	declinedUntil moment // until when it is taken to have lapsed
+	// last is a packet that it has yet to answer, or nil.
+	last atomic.Pointer[lastPacket]
 	// Shaped belongs to the tunnel's Shaper.
 	Shaped shaper.Tunnel[Staged]
 	// Repair says whether it is offered repairs.

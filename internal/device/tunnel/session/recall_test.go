@@ -116,3 +116,44 @@ func TestAForgedPacketDrawsNoKeepaliveOnASessionInUse(t *testing.T) {
 		}
 	})
 }
+
+func TestAPacketThatARestartLostArrivesOnTheNewSession(t *testing.T) {
+	for _, room := range []bool{true, false} {
+		SimulateCase(t, fmt.Sprint("room ", room), func(t *testing.T) {
+			server, clients := serverOf(t, session.MaxUnanswered+1)
+			client, others := clients[0], clients[1:]
+			server = restart(server, clients[:1])
+			server.World.SetLoss(func(from, to *Node, _ []byte) bool { return from != client && to != client })
+			for _, other := range others {
+				if !room {
+					server.SendTo(other)
+				}
+			}
+			time.Sleep(time.Second)
+			client.SendTo(server)
+			if time.Sleep(time.Second); server.Got(client) != 1 {
+				t.Errorf("it arrived %d times", server.Got(client))
+			}
+		})
+	}
+}
+
+func TestAPacketFromBeforeARestartDoesNotArriveAgain(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		w := NewWorld(t, "server", "client")
+		server, client := w.Up("server"), w.Up("client")
+		Passes(client, server)
+		time.Sleep(time.Second)
+		w.SetLoss(func(from, _ *Node, _ []byte) bool { return from == server })
+		if !Passes(client, server) {
+			t.Fatal("it never arrived")
+		}
+		server.Close()
+		w.SetLoss(nil)
+		server = w.Up("server")
+		time.Sleep(time.Millisecond)
+		if !Passes(server, client) || server.Got(client) != 0 {
+			t.Errorf("the new run got %d packets", server.Got(client))
+		}
+	})
+}

@@ -59,6 +59,7 @@ func (p *Peer) consumeInitiation(v *view.View, n envelope.Initiation, now time.D
 		return
 	}
 	p.stopInitiating()
+	p.stageLast(n.Handshake, now)
 	p.forgetLapse(n.Handshake)
 	p.features.Store(n.Features)
 	secret := shared(v.Secrets, n.Epochs)

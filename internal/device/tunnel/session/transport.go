@@ -115,6 +115,7 @@ func (s *Session) heard(now time.Duration, data bool) {
 		})
 	}
 	p.answers()
+	s.forgetLast()
 	p.probeAnswered(s)
 	if now >= s.sampleAt.get() {
 		p.act(s.sampleLoss)
