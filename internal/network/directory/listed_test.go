@@ -227,3 +227,15 @@ func TestALargeSiteTakesTurnsToMoveItsRecordsAtTheSwitch(t *testing.T) {
 		t.Errorf("%d new holders had its record at once, and %d in the end", early, holders())
 	}
 }
+
+func TestARecordGetsAnotherHolderOnceAllItsHoldersAreSilent(t *testing.T) {
+	m := newMesh(t, rankedFormat)
+	ranking, key := m.ranking(m.laptop), m.laptop.cfg.Key
+	next := m.hubs[slices.Index(keysOf(m.hubs...), ranking[copies])]
+	for silent := range copies + 1 {
+		m.laptop.SetLinks(Links{Sources: keysOf(m.gateway), Missing: ranking[:silent]})
+		if m.settle(); (next.Location(key) != nil) != (silent == copies) {
+			t.Errorf("with %d holders silent, the next has %v", silent, next.Location(key))
+		}
+	}
+}

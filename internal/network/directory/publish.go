@@ -94,8 +94,8 @@ func (d *Directory) audience() []wire.Key {
 		return AppendNew(sources, lists.Filter(d.links.Followers, d.view.Known)...)
 	}
 	var keys []wire.Key
-	answering := 0
-	for _, key := range d.holders(d.cfg.Key) {
+	answering, holders := 0, d.holders(d.cfg.Key)
+	for _, key := range holders {
 		if answering == copies {
 			break
 		}
@@ -103,6 +103,10 @@ func (d *Directory) audience() []wire.Key {
 		if pub := d.own.published[key]; pub == nil || pub.retry.Gap < unanswered {
 			answering++
 		}
+	}
+	// Callers pass over silent holders. Only a record that would have none left is copied, or each dead hub would draw thousands.
+	if heard := lists.Without(holders, slices.Concat(d.links.Silent, d.links.Missing)); len(heard) > 0 {
+		keys = AppendNew(keys, heard[0])
 	}
 	return AppendNew(keys, lists.Filter(sources, d.view.IsVoucher)...)
 }

@@ -60,6 +60,7 @@ func (n *Node) choose() {
 		n.callers.Recount()
 	}
 	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Leads: n.leads.List(), Links: n.chooser.Links()}
+	l.Missing = n.names.Missing()
 	l.Ration, l.Enlisted = n.uplink.Ration(), v.Alarm == footing.Enlisted && n.ev.InLargeMesh()
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l

@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/network/column"
 	"qmesh/internal/network/overlay/datagram"
 	"qmesh/internal/network/overlay/event"
@@ -100,6 +101,15 @@ func (n *Names) Reconsider(answered *peers.Peer) {
 	for _, hub := range doubtful[:min(len(doubtful), paidFor)] {
 		n.peers.Prompt(hub)
 	}
+}
+
+// Missing is directory.Links.Missing.
+func (n *Names) Missing() []wire.Key {
+	if !n.place.NoGateway {
+		return nil
+	}
+	silent := n.findSilent()
+	return peers.Keys(n.hubs.Others(), func(hub *peers.Peer) bool { return n.hubs.In(silent, hub) })
 }
 
 // findSilent returns the hubs that this device's followers should look for.

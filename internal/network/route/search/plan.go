@@ -9,8 +9,11 @@ import (
 // freeRounds cost nothing. Those after them share a budget, and by lostRounds the peer counts as lost.
 const freeRounds, lostRounds = 3, 6
 
-// While a flow's search sweeps, its rounds slow down to one in flowRound and no further.
-const flowRound = 750 * time.Millisecond
+// A new tunnel needs one round for its peer's record, and one for the first way in that.
+const stuckRounds = 2
+
+// The rounds of a search that hurries slow down to one in hurriedRound, and no further.
+const hurriedRound = 750 * time.Millisecond
 
 // A situation is all that one round of a search depends on.
 type situation struct {
@@ -20,7 +23,7 @@ type situation struct {
 	// The peer may take timeout to answer, or patience before a flow tries other ways. turn and farTurn are its crowd's, or 0.
 	timeout, patience, turn, farTurn time.Duration
 	// likely is set if it has a path that works, and has lately been heard.
-	flows, near, likely, hasPath, located bool
+	flows, hurries, near, likely, hasPath, located bool
 	// suspect is set if that path has failed a check already, and calling if the peer has just come straight here, perhaps in a crowd.
 	suspect, calling bool
 	// gentle is set if the peer may only be late. Every way then leads to the same queue.
@@ -54,8 +57,8 @@ const (
 func planRound(s situation) plan {
 	first := s.rounds == 0
 	p := plan{wait: min(max(s.timeout<<min(s.rounds/2, 2), s.age/16), timing.Persist), losesPeer: s.rounds+1 == lostRounds}
-	if s.flows && s.rounds < lastSweep {
-		p.wait = min(p.wait, max(s.timeout, flowRound))
+	if s.hurries {
+		p.wait = min(p.wait, max(s.timeout, hurriedRound))
 	}
 	switch {
 	case first && s.flows:

@@ -174,11 +174,20 @@ func (r *Searcher) situation(p *peers.Peer, s *search) situation {
 	return situation{
 		rounds: s.rounds, age: r.ev.Now - s.began,
 		timeout: r.needs.Timeouts.Of(p), patience: r.needs.Timeouts.Patience(p), turn: r.needs.Crowd.Turn(p),
-		flows: r.peers.Flows(p), near: r.ev.Site.Near(p.Key), likely: p.Works() && r.ev.Within(timing.Idle, p.Heard),
+		flows: r.peers.Flows(p), hurries: r.hurries(p), near: r.ev.Site.Near(p.Key), likely: p.Works() && r.ev.Within(timing.Idle, p.Heard),
 		hasPath: !p.Path.None(), located: r.ev.Dir.Located(p.Key),
 		suspect: s.cause != 0, gentle: r.isGentle(p), farTurn: r.needs.Crowd.FarTurn(p),
 		calling: r.needs.Crowd.MayGather() && p.CameStraight(r.ev.Now) && r.ev.Within(timing.Early, p.BackAt),
 	}
+}
+
+// hurries reports whether a search keeps up its pace, and tries several ways at once. A flow's does, and so does that of a new
+// tunnel whose first way has failed, unless the hubs are late. It ends after lastSweep rounds that brought no news.
+func (r *Searcher) hurries(p *peers.Peer) bool {
+	rounds := r.roundsMade(p)
+	opening := p.Path.None() && r.ev.Dir.Located(p.Key) && r.ways.OffSite(p.Key)
+	stuck := opening && rounds >= stuckRounds && !r.needs.Lookups.HoldersLag()
+	return rounds <= lastSweep && (r.peers.Flows(p) || stuck)
 }
 
 // isGentle reports whether a peer is more likely late than out of reach. Nothing tells against its path, and
@@ -228,14 +237,13 @@ func (r *Searcher) obey(p *peers.Peer, s *search, plan plan) {
 	}
 }
 
-// Explore probes a peer at its addresses, and by the next of its ways. Early in a flow's search it takes several ways at once.
+// Explore probes a peer at its addresses, and by the next of its ways. A search that hurries takes several ways at once.
 func (r *Searcher) Explore(p *peers.Peer) {
 	r.needs.Prober.PingAddresses(p, false)
 	if p.Path.None() && r.roundsMade(p) < freeRounds {
 		r.needs.Held.TryHandshake(p, r.ways.Candidates(p.Key, false))
 	}
-	urgent := r.Searching(p) && r.roundsMade(p) <= lastSweep && r.peers.Flows(p)
-	if !urgent || r.isGentle(p) || !r.needs.Explorer.sweep(p, r.search(p)) {
+	if !r.Searching(p) || !r.hurries(p) || r.isGentle(p) || !r.needs.Explorer.sweep(p, r.search(p)) {
 		r.needs.Explorer.tryNextWay(p, true)
 	}
 }
@@ -245,7 +253,11 @@ func (r *Searcher) Learned(p *peers.Peer) {
 	if r.needs.Spares.outdate(p); !r.Searching(p) {
 		return
 	}
-	if s := r.search(p); r.needs.Lookups.Learned(p) || r.needs.Lookups.Patience(p) > 0 {
+	s, asked := r.search(p), r.needs.Lookups.Learned(p)
+	if asked {
+		s.rounds = min(s.rounds, freeRounds)
+	}
+	if asked || r.needs.Lookups.Patience(p) > 0 {
 		s.next = min(s.next, r.ev.Now+r.needs.Timeouts.Of(p))
 		r.ev.Wake(s.next)
 	}

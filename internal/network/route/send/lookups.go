@@ -89,14 +89,14 @@ func (l *Lookups) Learned(p *peers.Peer) (asked bool) {
 // Patience is how long a search waits for each lookup. Flows cannot wait, and nor can the way to a voucher, which orders take.
 func (l *Lookups) Patience(p *peers.Peer) time.Duration {
 	switch {
-	case !l.made.Read(p.Slot).expected, !l.holdersLag(), l.peers.Flows(p), l.ev.View.IsVoucher(p.Key):
+	case !l.made.Read(p.Slot).expected, !l.HoldersLag(), l.peers.Flows(p), l.ev.View.IsVoucher(p.Key):
 		return 0
 	}
 	return l.ev.Dir.Patience()
 }
 
-// holdersLag reports whether lookups take longer than the distance to other devices explains.
-func (l *Lookups) holdersLag() bool {
+// HoldersLag reports whether lookups take longer than the distance to other devices explains.
+func (l *Lookups) HoldersLag() bool {
 	rtt := l.timeouts.FarRTT()
 	return l.ev.Dir.Patience() > rtt.Timeout()+time.Duration(rtt)
 }

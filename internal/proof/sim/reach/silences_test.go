@@ -189,6 +189,14 @@ var mixedFaults = map[string]func(*mixedMesh){
 		m.pass(between(m.random, 0, 20*time.Second))
 		renumberAll(m.named("mobile", "dsl"))
 	},
+	"callers-restart-with-no-holders": func(m *mixedMesh) {
+		halt(gatewaysOf(m.named("mobile")), (*simnet.Host).Stop, (*Seat).start)
+		m.pass(20 * time.Second)
+		halt(gatewaysOf(m.named("town0", "town1", "town2")), (*simnet.Host).Stop, (*Seat).start)
+		m.pass(25 * time.Second)
+		callers := lists.Filter(m.seats, func(s *Seat) bool { return isLaptop(s) && len(s.home.seats) <= 3 })
+		m.outage(callers, (*simnet.Host).Stop, (*Seat).start, 3*time.Second)
+	},
 	"laptops-crash-with-no-gateway": func(m *mixedMesh) {
 		halt(gatewaysOf(m.named("mobile0", "dsl0", "walled0", "forwarded0", "forwarded1")), (*simnet.Host).Stop, (*Seat).start)
 		m.pass(5 * time.Second)
