@@ -42,6 +42,8 @@ type gauge struct {
 	// These are of the checks off site, in the interval that ends at endAt.
 	asks, answers   int
 	quickest, endAt time.Duration
+	// witnessedAt is when the nearest peers are due to have answered, or 0 if the interval has not waited for them.
+	witnessedAt time.Duration
 	// polling is set while the hub checks its callers in order to measure.
 	polling bool
 	// stalled adds up how late the hub's own timers were in the interval. Past timing.Stall, that explains late answers too.
@@ -56,6 +58,7 @@ type gauge struct {
 func (g *gauge) asked(now time.Duration) bool {
 	if g.asks++; g.asks == 1 {
 		g.endAt, g.answers, g.quickest, g.stalled, g.excesses = now+GaugeFor, 0, timing.AnswerWithin, 0, nil
+		g.witnessedAt = 0
 	}
 	return g.asks == 1
 }

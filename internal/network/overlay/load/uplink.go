@@ -91,7 +91,7 @@ func (u *Uplink) Asked(to *peers.Peer) {
 		u.ev.Wake(u.gauge.endAt)
 	}
 	if couldBeJudgedFull := u.gauge.asks == leastLost/2; couldBeJudgedFull && !u.gauge.polling {
-		u.askWitnesses()
+		u.awaitWitnesses()
 	}
 }
 
@@ -106,10 +106,34 @@ func (u *Uplink) present() []*peers.Peer {
 }
 
 func (u *Uplink) askWitnesses() {
-	for _, p := range u.distances.nearest(u.present()) {
+	among := u.present()
+	asked := u.distances.nearest(among)
+	if u.peers.Swamped() { // a caller's check may then be held back, and a hub's never is
+		asked = append(asked, u.distances.nearest(lists.Among(among, u.hubs.Others()))...)
+	}
+	for _, p := range asked {
 		p.AskBy(u.ev.Now)
 		u.ev.Wake(u.ev.Now)
 	}
+}
+
+// awaitWitnesses asks them once in an interval, which then lasts until they could have answered past a short queue.
+func (u *Uplink) awaitWitnesses() {
+	if g := &u.gauge; g.witnessedAt == 0 {
+		u.askWitnesses()
+		g.witnessedAt = u.ev.Now + min(g.leastRTT.Value()+queueDelay, GaugeFor/2)
+		g.endAt = max(g.endAt, g.witnessedAt)
+	}
+}
+
+// provesLate reports whether the hub is, before the interval ends. The few answers so far may all be far callers', so a queue needs the witnesses' word.
+func (u *Uplink) provesLate() bool {
+	g := &u.gauge
+	if !g.queued() {
+		return g.late()
+	}
+	u.awaitWitnesses()
+	return u.ev.Due(g.witnessedAt)
 }
 
 // Answered counts an answer.
@@ -139,7 +163,7 @@ func (u *Uplink) OrderCame() { u.orderAt, u.window.yieldsUntil = u.ev.Now, u.ev.
 // Tend ends the gauge's interval if it is time, and sets the level and the ration by it.
 func (u *Uplink) Tend() {
 	g, now := &u.gauge, u.ev.Now
-	if u.Level() == 0 && u.peers.Swamped() && g.late() { // at once, since callers give a hub up within a second
+	if u.Level() == 0 && u.peers.Swamped() && u.provesLate() { // at once, since callers give a hub up within a second
 		u.setLevel(1)
 	}
 	if u.isIdle() || !u.ev.Due(g.endAt) {
@@ -158,7 +182,7 @@ func (u *Uplink) Tend() {
 	if calm := u.Level() == 0 && u.Ration() == 0 && !g.losesSome(); calm {
 		g.leastRTT.Age(now, g.quickest)
 	}
-	g.asks, g.answers, g.excesses, g.endAt = 0, 0, nil, now+GaugeFor
+	g.asks, g.answers, g.excesses, g.witnessedAt, g.endAt = 0, 0, nil, 0, now+GaugeFor
 	if g.polling {
 		u.askWitnesses()
 		u.poll(polls)
