@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"qmesh/internal/base/wire"
 )
@@ -38,12 +39,18 @@ func (h header) encode() []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
+// headerPages spares an idle daemon, which reads the headers each second, most of its garbage.
+var headerPages = sync.Pool{New: func() any { return new([page + headerSize]byte) }}
+
 // readHeaders gives the zero header for one that is spoiled.
 func readHeaders(f io.ReaderAt) (both [2]header, err error) {
-	data := make([]byte, page+headerSize)
-	if _, err := f.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	data := headerPages.Get().(*[page + headerSize]byte)
+	defer headerPages.Put(data)
+	n, err := f.ReadAt(data[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return both, err
 	}
+	clear(data[n:])
 	for i := range both {
 		var h header
 		stored := data[i*page:][:headerSize]

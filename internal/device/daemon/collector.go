@@ -60,6 +60,13 @@ func isCrowded() bool {
 	return runtime.NumGoroutine() > crowd || count != nil && (*count)() > crowdTunnels
 }
 
+// A device among manyMembers holds megabytes that never turn to garbage, and each change brings it a long seal to check.
+// With the least growth it would collect at every second or third change, which is a sixth of its work.
+const manyMembers, manyMembersGrowth = 30_000, 45
+
+// countMembers is that of the process's daemon, while one runs.
+var countMembers atomic.Pointer[func() int]
+
 // paceCollector applies that to the process, from now on.
 var paceCollector = sync.OnceFunc(func() { repace(pace{}) })
 
@@ -68,6 +75,9 @@ func repace(last pace) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	next := last.after(live[0].Value.Uint64())
+	if count := countMembers.Load(); count != nil && (*count)() > manyMembers {
+		next.percent = max(next.percent, manyMembersGrowth)
+	}
 	if isCrowded() {
 		next.percent = max(next.percent, crowdGrowth)
 	}

@@ -40,6 +40,11 @@ func TestTheCollectorTightensAsTheHeapGrows(t *testing.T) {
 		t.Error("a server with many tunnels got no more room")
 	}
 	countTunnels.Store(nil)
+	countMembers.Store(new(func() int { return 100_000 }))
+	if !settles(func(percent uint64) bool { return percent == manyMembersGrowth }) {
+		t.Error("a device among many members got no more room")
+	}
+	countMembers.Store(nil)
 	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
 		t.Error("it kept that room after they closed")
 	}

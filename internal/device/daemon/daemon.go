@@ -117,9 +117,12 @@ func Start(cfg Config) (*Daemon, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	tunnels := func() int { return d.tunnel.Stats().Peers }
+	members := func() int { return d.View().Roster.Len() }
 	countTunnels.Store(&tunnels)
+	countMembers.Store(&members)
 	go func() {
 		defer countTunnels.CompareAndSwap(&tunnels, nil)
+		defer countMembers.CompareAndSwap(&members, nil)
 		<-d.tunnel.Done() // as when somebody deletes the interface
 		_ = d.Close()     // Err reports the cause
 	}()
