@@ -231,7 +231,7 @@ func (n *Node) hear(p *peers.Peer, pkt *packet.Packet) {
 	case pkt != nil && event.ForTunnel(pkt):
 		p.UsedAt = n.ev.Now
 		n.watch.Heard(p)
-		n.search.Heard(p, !pkt.Keepalive())
+		n.search.Heard(p, pkt.Type == packet.Tunnel && !pkt.Keepalive())
 		n.tellCrowd(p, n.crowd.Untold(p))
 	case pkt == nil, !p.Path.Relayed(): // an answer comes back the way that its question went, while the peer's tunnel may use a dead relay
 		n.search.Heard(p, false)

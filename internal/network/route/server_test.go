@@ -206,3 +206,28 @@ func TestACrowdIsToldOfItselfWhileItGathers(t *testing.T) {
 		t.Error("no first answer said so, which costs a datagram for each client")
 	}
 }
+
+// It may take seconds to come to this client's handshake, and each probe would delay the rest.
+func TestAClientDoesNotProbeAServerThatIsRecallingItsCrowd(t *testing.T) {
+	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, acks *bool) {
+		at := toldOfCrowd(laptop, server, 3000)
+		*acks = false
+		laptop.take(at, packet.Packet{Type: packet.Who})
+		w.wait(10 * hop)
+		server.send(laptop, packet.Handshakes, []byte("invitation"))
+		laptop.sent = nil
+		if w.wait(4 * time.Second); laptop.count(packet.Probes) > 0 {
+			t.Errorf("it sent %d", laptop.count(packet.Probes))
+		}
+	})
+}
+
+func TestAClientProbesALateServerEverLessOften(t *testing.T) {
+	acknowledged(t, func(t *testing.T, w *world, laptop, server *device, acks *bool) {
+		toldOfCrowd(laptop, server, 3000)
+		laptop.sent, *acks = nil, false
+		if w.wait(20 * time.Second); laptop.count(packet.Probes) > 9 {
+			t.Errorf("it sent %d", laptop.count(packet.Probes))
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/network/timing"
 )
 
 const (
@@ -35,6 +36,8 @@ type initiating struct {
 	counted, done bool
 	// solicited is set if the peer has asked for a handshake since the last copy left. It is up, so no turn need be waited for.
 	solicited bool
+	// recalled is set if the peer has lost our session. It then asks again at each packet, if it must.
+	recalled bool
 }
 
 // request has a worker call connect, at most once a second.
@@ -72,9 +75,12 @@ func (p *Peer) renew(now time.Duration) {
 }
 
 // invite asks a daemon to start a handshake, or to use the one that it has made.
-func (p *Peer) invite(now time.Duration) {
-	if now >= p.nextInvite {
-		p.nextInvite = now + p.table.spacing()
+func (p *Peer) invite(now time.Duration) { p.inviteAfter(p.table.spacing(), now) }
+
+// inviteAfter does that unless it has within some time.
+func (p *Peer) inviteAfter(gap, now time.Duration) {
+	if p.invitedAt == 0 || now-p.invitedAt >= gap {
+		p.invitedAt = now
 		p.postCheck(0)
 	}
 }
@@ -113,7 +119,11 @@ func (p *Peer) initiate(now time.Duration, limit int32) {
 func (p *Peer) retransmit(now time.Duration) {
 	a := p.initiating
 	a.repeatAt = now + laterRepeat
-	crowded := min(3*(a.sent.Sent-a.began), p.table.cfg.Mux.Turn(p.key))
+	turn := p.table.cfg.Mux.Turn(p.key)
+	crowded := min(3*(a.sent.Sent-a.began), turn)
+	if a.recalled {
+		crowded = max(crowded, min(4*turn, 2*timing.FarTurn))
+	}
 	if a.solicited {
 		crowded = min(crowded, laterRepeat)
 	}
@@ -132,7 +142,7 @@ func (p *Peer) repeat(now time.Duration) {
 // repeatOnRequest is for a sign that the peer has not read the last copy, or that its response was lost.
 func (p *Peer) repeatOnRequest(now time.Duration) {
 	a := p.initiating
-	if a.solicited = true; now-a.sent.Sent >= max(recallGap/2, p.table.spacing()) {
+	if a.solicited = true; now-a.sent.Sent >= max(recallGap/2, p.table.turnaround()) {
 		p.repeat(now)
 	}
 }
@@ -213,7 +223,9 @@ func (t *Table) consumeCheck(m *roster.Member, n envelope.Check) {
 		case invites && p.initiating != nil:
 			p.repeatOnRequest(now)
 		case room && (invites || !p.invited(now)):
-			p.initiate(now, maxInvited)
+			if p.initiate(now, maxInvited); p.initiating != nil {
+				p.initiating.recalled = invites && p.usable(now)
+			}
 		case !invites && p.initiating == nil: // as after a restart among thousands
 			p.invite(now)
 		}

@@ -76,7 +76,7 @@ type Peer struct {
 	initiating *initiating
 	answered   answered
 	crossed    crossed
-	nextInvite time.Duration
+	invitedAt  time.Duration
 	probing
 	roaming
 	// identity is the key that it knows us by: for a phone, perhaps that of a gateway that this one replaced.

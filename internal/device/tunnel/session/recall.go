@@ -37,7 +37,7 @@ func (p *Peer) recall(now time.Duration) {
 	case p.initiating != nil:
 		p.repeatOnRequest(now)
 	case p.invited(now), p.awaited(now), t.unanswered.Load() >= maxUnanswered:
-		p.invite(now)
+		p.inviteAfter(t.turnaround(), now)
 	default:
 		p.initiate(now, maxUnanswered)
 	}
@@ -45,5 +45,5 @@ func (p *Peer) recall(now time.Duration) {
 
 // invited reports whether the peer has lately been asked to start a handshake. One of ours would cross that, and double the work.
 func (p *Peer) invited(now time.Duration) bool {
-	return p.nextInvite != 0 && now-p.nextInvite < wg.RekeyTimeout
+	return p.invitedAt != 0 && now-p.invitedAt < p.table.spacing()+wg.RekeyTimeout
 }

@@ -157,3 +157,22 @@ func TestAPacketFromBeforeARestartDoesNotArriveAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestARecalledClientLeavesRepeatsToItsCrowdedServer(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		server, clients := serverOf(t, 1)
+		client := clients[0]
+		server = restart(server, clients)
+		client.PeersTurn.Store(int64(time.Second))
+		server.World.SetLoss(Everything)
+		before := server.World.Envelopes.Load()
+		client.TakeEnvelope(server.Member.Key, envelope.Check{Life: 1}.Encode())
+		for range 6 {
+			client.SendTo(server)
+			time.Sleep(500 * time.Millisecond)
+		}
+		if sent := server.World.Envelopes.Load() - before; sent != 1 {
+			t.Errorf("it sent %d envelopes, where its initiation is enough", sent)
+		}
+	})
+}

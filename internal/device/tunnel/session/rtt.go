@@ -50,6 +50,15 @@ func (t *Table) spacing() time.Duration {
 	return 0
 }
 
+// turnaround is that for a repeat that a peer's packet prompts. Its answer to the last copy may be in a longer queue than the packet was.
+// Once no work waits, the slow trips are in the past.
+func (t *Table) turnaround() time.Duration {
+	if !t.backlog() {
+		return min(t.spacing(), slowAfter)
+	}
+	return max(t.spacing(), 2*t.rtt.get(t.Uptime()))
+}
+
 // invitable is how many handshakes may be unanswered for this device to start one on request.
 func (t *Table) invitable() int32 {
 	if t.rtt.get(t.Uptime()) >= slowAfter {

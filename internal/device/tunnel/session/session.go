@@ -102,9 +102,11 @@ func (p *Peer) answers() {
 	p.doubted.Store(false)
 }
 
-// sendCheck asks a daemon whether it still has a session.
+// sendCheck asks a daemon whether it still has a session. One with a crowd is spared that while another is being made.
 func (p *Peer) sendCheck(s *Session, now time.Duration) {
 	p.nextCheck.set(now + max(checkAfter, p.table.spacing()))
 	p.doubted.Store(true)
-	p.postCheck(s.Remote)
+	if shaking := p.initiating != nil || p.awaited(now); !shaking || p.table.cfg.Mux.Turn(p.key) == 0 {
+		p.postCheck(s.Remote)
+	}
 }

@@ -20,6 +20,8 @@ type acks struct {
 	drawAt, dueAt time.Duration
 	// timed is set while a timer waits for dueAt, and overdue once that is known to have passed.
 	timed, overdue bool
+	// grace is how long a crowded peer was last given to begin acknowledging again.
+	grace time.Duration
 }
 
 // Acknowledged follows a keepalive that the tunnel has found to be authentic and new, from a peer that acknowledges flows.
@@ -36,12 +38,17 @@ func (r *Searcher) Acknowledged(p *peers.Peer) {
 }
 
 // acksAfterSearch stops expecting them of a peer that has answered a probe and owes one, unless it may only be late.
+// Each probe makes such a peer later still, so it gets longer each time. One that has asked who this device is may have thousands to recall.
 func (r *Searcher) acksAfterSearch(p *peers.Peer, t *tunnel) acks {
+	const longestGrace = 2 * timing.FarTurn
 	switch {
+	case t.acks.drawAt != 0 && r.ev.Within(timing.Early, t.askedAt):
+		return acks{drawAt: r.ev.Now + longestGrace, grace: longestGrace}
 	case !t.acks.overdue:
 		return t.acks
 	case r.needs.Crowd.Besets(p):
-		return acks{drawAt: r.ev.Now + timing.Ack}
+		grace := min(max(2*t.acks.grace, timing.Ack), longestGrace)
+		return acks{drawAt: r.ev.Now + grace, grace: grace}
 	}
 	return acks{}
 }
