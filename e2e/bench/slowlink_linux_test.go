@@ -20,15 +20,17 @@ import (
 
 // BenchmarkSlowLink measures a call's round trips, less the line's own, beside bulk transfers through a modem.
 // The first five seconds are reported apart, as the start. Over a satellite, slow start outlasts them, so one case waits for ten.
+// With again, an earlier upload has ended long enough ago for its tunnel to have gone.
 func BenchmarkSlowLink(b *testing.B) {
 	const start, length = 5 * time.Second, 25 * time.Second
 	for _, c := range []struct {
-		name, rate, congestion string
-		rtt, start             time.Duration
-		devices                int
-		download, outsider     bool
+		name, rate, congestion    string
+		rtt, start                time.Duration
+		devices                   int
+		download, outsider, again bool
 	}{
 		{name: "upload"},
+		{name: "again", again: true},
 		{name: "download", download: true},
 		{name: "bbr", congestion: "bbr"},
 		{name: "three", devices: 3},
@@ -41,6 +43,12 @@ func BenchmarkSlowLink(b *testing.B) {
 		for _, uplink := range []string{"off", "auto", rate} {
 			b.Run(c.name+"/"+uplink, func(b *testing.B) {
 				server, clinic := behindAModem(b, rate, rtt, cmp.Or(c.congestion, "cubic"), uplink, max(c.devices, 1))
+				if c.again {
+					stop := pour(b, clinic[0].Host, server.Host, server.Addr, new(atomic.Int64))
+					time.Sleep(2 * start)
+					stop()
+					time.Sleep(4 * time.Minute)
+				}
 				call := placeCall(b, clinic[0].Host, server.Addr+":7")
 				var inside, outside atomic.Int64
 				for _, d := range clinic {
@@ -126,8 +134,8 @@ func behindAModem(b *testing.B, rate string, rtt time.Duration, congestion, upli
 	return m.Gateway, clinic
 }
 
-// pour sends by TCP until the benchmark ends, and counts the bytes that arrive.
-func pour(b *testing.B, from, to *ns.Host, address string, arrived *atomic.Int64) {
+// pour sends by TCP until it is stopped or the benchmark ends, and counts the bytes that arrive.
+func pour(b *testing.B, from, to *ns.Host, address string, arrived *atomic.Int64) (stop func()) {
 	l, err := ns.Inside(to, func() (net.Listener, error) { return net.Listen("tcp4", address+":0") })
 	if err != nil {
 		b.Fatal(err)
@@ -141,8 +149,10 @@ func pour(b *testing.B, from, to *ns.Host, address string, arrived *atomic.Int64
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.Cleanup(func() { source.Close(); sink.Close() })
+	stop = func() { source.Close(); sink.Close() }
+	b.Cleanup(stop)
 	go flood(source, sink, arrived)
+	return stop
 }
 
 // flood returns once the connection has closed.

@@ -105,7 +105,7 @@ func (t *Tunnel) observeEcho(from wire.Key, m envelope.EchoReply) {
 		return
 	}
 	free := !p.Shaped.Limited()
-	if t.shaping.Observe(now, t.cfg.Clock.Now().Wall, &p.Shaped, shaper.Echo(m.Echo)); free && p.Shaped.Limited() {
+	if t.shaping.Observe(now, t.cfg.Clock.Now().Wall, from, &p.Shaped, shaper.Echo(m.Echo)); free && p.Shaped.Limited() {
 		t.cfg.Logger.Debug("a tunnel has learnt its path's rate", "peer", from.Short(), "kbit", int(t.shaping.Rate(&p.Shaped)/shaper.Kbit))
 	}
 	p.Repair.Measured(t.shaping.RoundTrip(&p.Shaped))

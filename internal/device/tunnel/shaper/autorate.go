@@ -29,6 +29,8 @@ const (
 	drainingCuts = 2
 	// cutTo is the part of the delivered rate that a cut leaves.
 	cutTo = 0.93
+	// A rate climbs gently up to gentleUpTo times the last share.
+	gentleUpTo = 1.05
 	// While a queue grows, a tunnel sends at most holdTo times its last share. A link that lets bursts through shows no queue until the rate is far too high.
 	holdTo = 1.1
 	// A tunnel also competes if its round trip is over far, and it gets under collapsed of its best rate of late.
@@ -222,7 +224,7 @@ func (a *autorate) climb(previous Echo, empty bool) {
 	a.used += (rateOf(g.last.SentBytes-previous.SentBytes, gap) - a.used) * min(periods, 1)
 	gain := Rate(0.008 * math.Cbrt(float64(10*Mbit/min(a.rate, 10*Mbit))))
 	if empty {
-		gain += min(max(a.rate/a.share-1.05, 0)/2, 0.25)
+		gain += min(max(a.rate/a.share-gentleUpTo, 0)/2, 0.25)
 		a.peak -= a.peak * Rate(min(gap, period)) / Rate(peakLasts)
 		a.emptied, a.cuts = a.emptied+min(a.cuts, 1), 0
 	}

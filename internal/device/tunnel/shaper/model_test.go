@@ -11,6 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip"
 
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/ippacket"
 )
@@ -155,7 +156,7 @@ func (d *device) transmit(p parcel) {
 		m.send(parcel{make([]byte, 60), func() {
 			if received, ok := d.far.Answer(); ok {
 				e.Arrived, e.ArrivedBytes = time.Hour+m.now+m.now/10_000, received // the peer's clock is off, and fast
-				m.after(m.rtt/2, func() { d.shaper.Observe(m.now, time.Unix(0, int64(m.now)), &d.tunnel, e) })
+				m.after(m.rtt/2, func() { d.shaper.Observe(m.now, time.Unix(0, int64(m.now)), wire.Key{}, &d.tunnel, e) })
 			}
 		}})
 	}

@@ -1,8 +1,8 @@
 // Package shaper keeps a slow link's queue in the daemon, where a call can pass an upload, and out of the modem, where it cannot.
 //
 // A tunnel that carries bulk data asks its peer for echoes (meter.go). They show when a queue builds up on the
-// way (delay.go), and from that the tunnel learns its path's rate (autorate.go). Until then its packets are not
-// touched. Afterwards each flow waits in a queue of its own (queue.go), and the flows take turns at that rate.
+// way (delay.go), and from that the tunnel learns its path's rate (autorate.go), which outlasts it (recall.go).
+// Until then its packets are not touched. Afterwards each flow waits in a queue of its own (queue.go), and the flows take turns at that rate.
 //
 // The package reads no clock and starts no goroutine. See journal/slow-links.md.
 package shaper
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
 )
 
 const (
@@ -31,6 +32,7 @@ type Shaper[P any] struct {
 	pacer   pacer
 	backlog int
 	dropped int
+	lessons lessons
 	// backlogged lists the tunnels that hold packets. Those that their own rate allows to send are in round too.
 	backlogged []*Tunnel[P]
 	round      round[*Tunnel[P]]
@@ -50,7 +52,9 @@ type Tunnel[P any] struct {
 }
 
 // New returns a Shaper whose tunnels together send no faster than uplink, unless that is zero.
-func New[P any](uplink Rate) *Shaper[P] { return &Shaper[P]{uplink: uplink * headroom} }
+func New[P any](uplink Rate) *Shaper[P] {
+	return &Shaper[P]{uplink: uplink * headroom, lessons: lessons{}}
+}
 
 // Limited reports whether the tunnel's packets must go by Enqueue, whatever the uplink's rate. It takes no lock.
 func (t *Tunnel[P]) Limited() bool { return t.limited.Load() }
@@ -154,10 +158,10 @@ func (s *Shaper[P]) charge(now time.Duration, t *Tunnel[P], rate Rate, bytes int
 }
 
 // Observe takes the answer to one of a tunnel's probes. wall is the time of day.
-func (s *Shaper[P]) Observe(now time.Duration, wall time.Time, t *Tunnel[P], e Echo) {
+func (s *Shaper[P]) Observe(now time.Duration, wall time.Time, peer wire.Key, t *Tunnel[P], e Echo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.autorate.observe(now, wall, e, t.carriesTCP(now))
+	s.lessons.observe(now, wall, peer, &t.autorate, e, t.carriesTCP(now))
 	t.publish(now)
 }
 

@@ -93,6 +93,29 @@ func TestTheRateFollowsTheLink(t *testing.T) {
 	}
 }
 
+func TestALaterUploadStartsAtTheLearntRate(t *testing.T) {
+	for _, c := range []struct {
+		pause, rtt time.Duration
+		faster     Rate
+		p99        time.Duration
+		share      float64
+	}{
+		{5 * time.Minute, 40 * ms, 1, 25 * ms, 0.9}, {5 * time.Minute, 40 * ms, 10, second, 0.85},
+		{5 * time.Minute, 10 * ms, 10, second, 0.94}, {recalledFor, 40 * ms, 10, second, 0.94},
+	} {
+		m := newModem(10*Mbit, 40*ms)
+		d := m.device(0)
+		first := m.upload(d)
+		m.run(10 * second)
+		first.stopped = true
+		m.run(c.pause)
+		d.tunnel, m.rate, m.rtt = Tunnel[parcel]{}, c.faster*m.rate, c.rtt
+		if p99, _, share := m.measure(10*second, m.call(d), m.upload(d)); p99 > c.p99 || share < c.share {
+			t.Errorf("%+v: the call waited %v, and the upload got %.2f of the link", c, p99, share)
+		}
+	}
+}
+
 func TestJitterDoesNotStarveAnUpload(t *testing.T) {
 	for name, noise := range map[string]func(*modem) time.Duration{
 		"each packet": func(m *modem) time.Duration { return time.Duration(m.random.Int64N(int64(60 * ms))) },
