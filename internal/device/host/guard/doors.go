@@ -65,7 +65,7 @@ func (g *Guards) findHatches(known []netplan.Hatch, served []netip.Prefix, v *vi
 }
 
 // findHatches returns where the members that were heard on another port have answered in this gateway's subnets.
-// A beacon opens nothing, since anyone can send one. A member that is idle keeps its hatch while it is heard.
+// A beacon opens nothing, since anyone can send one. A member that is idle keeps its hatch while it is heard at that very place.
 func findHatches(known []netplan.Hatch, heard map[wire.Key]netip.AddrPort, behind func(netip.Addr) bool, v *view.View, locate func(wire.Key) Whereabouts, seek func(wire.Key)) (hatches []netplan.Hatch) {
 	last := map[wire.Key]netip.AddrPort{}
 	for _, h := range known {
@@ -75,10 +75,12 @@ func findHatches(known []netplan.Hatch, heard map[wire.Key]netip.AddrPort, behin
 		if _, member := v.Member(key); !member || len(hatches) == maxHatches {
 			continue
 		}
-		at := last[key]
-		if w := locate(key); behind(w.Answers) {
-			at = netip.AddrPortFrom(w.Answers, w.AnswersOn)
-		} else if behind(heard[key].Addr()) && heard[key] != at {
+		w := locate(key)
+		at := netip.AddrPortFrom(w.Answers, w.AnswersOn)
+		if !behind(at.Addr()) && heard[key] == last[key] {
+			at = last[key]
+		}
+		if at != heard[key] && (behind(at.Addr()) || behind(heard[key].Addr())) { // its last answer may be an old one
 			seek(key)
 		}
 		if behind(at.Addr()) {

@@ -72,9 +72,14 @@ func TestAMemberOnAnotherPortHasAHatchOnlyWhereItHasAnswered(t *testing.T) {
 	if got := find(nil, heard); !reflect.DeepEqual(got, want) {
 		t.Errorf("an answer opens %v", got)
 	}
-	w, heard[laptop] = Whereabouts{}, at
-	if got := find(want, heard); !reflect.DeepEqual(got, want) || sought != 1 {
+	w, heard[laptop], sought = Whereabouts{}, at, 0
+	if got := find(want, heard); !reflect.DeepEqual(got, want) || sought != 0 {
 		t.Errorf("an idle member is left with %v, and %d were sought", got, sought)
+	}
+	for _, moved := range []netip.AddrPort{posed, netip.MustParseAddrPort("192.168.20.9:41900")} {
+		if got := find(want, map[wire.Key]netip.AddrPort{laptop: moved}); got != nil {
+			t.Errorf("a member that is heard at %v keeps %v", moved, got)
+		}
 	}
 	if got := find(want, nil); got != nil {
 		t.Errorf("a member that has left keeps %v", got)
