@@ -50,7 +50,7 @@ The repairs add about 8% to the bytes at 1% of single losses, and about 25% with
 | A steady delay of one round trip would smooth that | Releasing at 1, 1.05 or 1.25 times the pace of arrival gave 38 s to over 60. CUBIC needs twice the window, and overshoots the modem with it |
 | With parity, gentle release would still be best | 1.25 times the pace gave 26 to 31 s, and twice the pace with the pauses cut out gave 21 to 31 s. That was kept |
 | Parity failed under the shaper, in 7 of 10 losses by a rough count | It had stopped. A timer that fired just after a block closed took the sender for idle. Fixing that, and repairing while a queue drains, took the median from 31 to 23 s |
-| Keeping every far packet would cost nothing | A server with many far clients would have kept more than it could hold. A clean path is now kept only for its first 2,000 packets |
+| Keeping every far packet would cost nothing | A server with many far clients would have kept more than it could hold. A clean path is now kept only for an upload's first 2,000 packets |
 | A wait of 10 ms would tell reordering from loss | On starved cores, two clean runs of five sent 4% more bytes, probably as parity. A loss is now taken back if its packet comes before any answer could. That fix was run only in the model |
 
 ## Congestion
@@ -74,6 +74,41 @@ The tunnel gained nothing by that: it carried 1.2 to 1.6 Mbit/s against 1.4 to 2
 
 A call's median delay was 3 to 22 ms over the line's, and its p95 54 to 192 ms. Beside the same upload on a clean line the p95 is about 220 ms, from the end of slow start.
 
+A trace of the receiver showed why. Repairs raise the loss to the ceiling, stop, and start again just under it, so half of the losses are repaired and TCP gains nothing.
+[A patch](../experiments/lossy-links/README.md) pauses them for 4, 16 and then 64 s when that recurs. **It lost.** These are four runs each.
+
+| line | | no repair | repair | with the patch |
+|---|---|---|---|---|
+| 60 ms | the outside flow's Mbit/s | 2.5–2.6 | 2.2–2.5 | 2.2–2.4 |
+| | the tunnel's bytes for each byte | 1.32–1.34 | 1.50–1.55 | 1.40–1.41 |
+| 600 ms | the outside flow's Mbit/s | 2.7–3.4 | 2.1–3.1 | 1.7–2.5 |
+| | the tunnel's bytes for each byte | 1.20–1.28 | 1.36–1.51 | 1.28–1.52 |
+
+It saved bytes on the near line, and gave the outside flow nothing. On the far line the losses come in spells 10 s apart, and each spell is over before the ceiling tells.
+The sender knows where in its burst each lost packet stood, which should tell a small buffer from a lossy line at once. That was not built.
+
+## A path that turns lossy
+
+[A tester found](bugs/upload-is-slow-after-a-clean-one.md) that a study in rain took twice as long after one in clear weather. The limit is the 23 s of a new tunnel.
+The first guess was that the sender had stopped keeping its messages. Mending that alone gained nothing: after 20,000 clean packets, the receiver took every ten losses for a policer's, and paused for ever longer.
+
+These are seconds for 24 MiB at 20 Mbit/s and 600 ms, with up to 24 cases side by side on three cores of a busy machine. Each row from the third on adds to the one above.
+
+| | 1% loss after a clean upload (`/clear`) | 2% loss from 8 s into the upload (`/turns`) |
+|---|---|---|
+| release 9ee9c0cb | 58, 61, 62, 68 | 41, 44, 46, 61 |
+| 7342cc2d | 44, 45, 49, 50, 55, 57, 57 | 40, 54, 54, 79 |
+| after a pause of 1.5 s, the sender keeps 2,000 packets again | 50, 50, 54 | |
+| and the receiver forgets a clean past | 20, 26, 33 | 38, 41, 52, 53, 55 |
+| **losses that go on after the sender has slowed by a quarter are the line's own** | 23, 25, 25, 26, 27, 29, 30 | 26, 31, 32, 32, 33, 36, 42, 44, 45 |
+
+The last rule gained nothing at 10 Mbit/s and 1%: 35 to 46 s, against 39 to 44. An upload that meets its first loss midway still takes half as long again as one on a new tunnel.
+TCP must see two round trips of losses, or a policer could not be told from rain, and CUBIC needs over 10 s to win that back.
+
+Beside 7342cc2d, a new tunnel at 1% took 18 to 33 s against 23 to 34, with a median of 23 s where Nebula took 407 to 415. Runs of five took 23 to 32 s against 24 to 39, and a clean line 17 to 24 s against 16 to 24.
+A rival behind a deep queue got 6.2 to 7.3 Mbit/s against 6.0 to 7.2 on the near line, and 14.8 to 15.1 against 14.2 to 14.8 on the far one.
+The cost is that a far tunnel which sends in short bursts now always keeps its messages.
+
 ## What a clean line pays
 
 | | 24 MiB at 20 Mbit/s | bytes for each byte | CPU seconds, both ends | Mbit/s on a 2 Mbit/s line |
@@ -87,7 +122,7 @@ A block of 64 takes 0.1 ms to encode and 0.17 ms to rebuild.
 
 ## Still open
 
-- A loss before the first probe, in about the first ten packets, reaches TCP. So does the first loss after 2,000 clean packets. Either costs the study some seconds.
+- A loss before the first probe, in about the first ten packets, reaches TCP. So does the first loss after an upload's first 2,000 packets. Either costs the study some seconds.
 - The stall after a path's MTU fell had [another cause](bugs/tcp-stalls-when-a-far-path-narrows.md).
 - The test on real daemons failed once in 14 runs, when benchmarks at a higher priority shared its cores. TCP saw nearly every loss. Starved daemons probably made a queue stand, but nine starved runs did not repeat it.
 - A sender's 32 MiB of kept messages last a satellite's round trip up to about 150 Mbit/s in all. Beyond that only parity works.

@@ -94,6 +94,33 @@ On real daemons at 1 Mbit/s, three alternating runs gave 51, 77 and 85 ms, again
 Through the fade, 33 of 39 uploads got 5.1 to 5.5 Mbit/s. Seven had got 4.0 to 5.0 before, and the unshaped release got 5.3 to 5.5 in 11 of 13.
 Five got 2.5 to 3.1, as did the other two unshaped ones. They were slow from their first seconds, before any limit was set. Where the window was traced, TCP had left slow start early on the busy machine.
 
+## Later uploads, and groups
+
+A tunnel forgot its rate after two idle minutes, so nearly every study began by filling the modem. Now a device recalls, for an hour, the last rate that it was sure of for each peer.
+On real daemons (`BenchmarkSlowLink/again/auto`, on a busy machine), a call's p99 in the first 5 s fell to 20, 40 and 41 ms. It was 86, 88 and 95 at 7342cc2d, and 86, 88 and 90 in release 9ee9c0cb. All got 8.8 to 8.9 Mbit/s.
+
+These are from the model, at 10 Mbit/s and 40 ms after a pause of 5 minutes. The share is that of the first 10 s, if the link has become ten times as fast meanwhile.
+
+| | the call's p99, ms | share | verdict |
+|---|---|---|---|
+| before | 299 | 0.95 | |
+| keep the tunnel's limit for an hour | 19 | 0.89 | a real tunnel is gone after 200 idle seconds |
+| recall 93% of the last share | 19 | 0.79 | it climbs gently at first |
+| **recall 105% of it** | 19 | 0.90 | kept. A faster link costs one upload half a second |
+| be sure after one cut, which also covers satellites | 19 | 0.82 to 0.89 | a satellite link that had become five times as fast gave 0.25, against 0.66 |
+
+Devices that upload together still settle badly. These are the parts of a call's packets that waited over 100 ms, in 24 starts of the model. Recalled rates changed nothing for three devices.
+
+| | 2 devices | 3 | 5 | 3, started 3 s apart |
+|---|---|---|---|---|
+| as it is | 8% | 52% | 76% | 43% |
+| go on cutting while the queue is shorter than at the first cut | 3% | 46% | 79% | 35% |
+| at a retry, cut even if probes are far apart | 8% | 45% | 71% | 43% |
+| both, and drain at each such cut | 7% | 40% | 74% | 29% |
+
+None was kept. `experiments/slow-links/starts-and-groups.patch` applies to 447bf5fd, and `X=adc go test -v -run TestY` in the package runs the last row.
+In one of two traces, the last device to start took 40 ms of the others' queue for its base delay. It stayed free, and the others took it for a rival.
+
 ## Still open
 
 - One of those 39 uploads got 1.7 Mbit/s. It was not traced, and the 36 traced ones that followed did not repeat it.
