@@ -45,6 +45,7 @@ func (b *border) choose(s share, lost bool) {
 		b.review.Postpone()
 	default:
 		b.takeShare(s)
+		b.takeSpare(s)
 	}
 	if b.contradicted() { // of M hubs one is honest
 		b.takeHubs(s.order, b.ev.M())
@@ -106,6 +107,19 @@ func (b *border) takeShare(s share) {
 			hub.Best = false
 		}
 		hub.Best = hub.Best || b.peers.Lately(hub)
+	}
+}
+
+// takeSpare gives each border of a far site that has no gateway a second hub, with no link. Such a site has few hubs, and takes seconds to find others.
+func (b *border) takeSpare(s share) {
+	at := b.place
+	if needed := b.peers.IsFar() && at.Gateway == nil && len(at.Members) > 0; !needed {
+		return
+	}
+	had := len(at.Far)
+	b.takeFar(s.order[min(s.links+at.Rank, len(s.order)):], 1)
+	for _, hub := range at.Far[had:] {
+		hub.Linkable = false
 	}
 }
 

@@ -66,6 +66,7 @@ func (s *Spares) mayGoByChecks(lost bool) bool {
 func (s *Spares) unlink(lost bool) {
 	for _, hub := range s.place.Far {
 		hub.Needed = s.ev.Now < s.gaps.Read(hub.Slot).linkUntil || s.ev.View.Attended && s.alone()
+		hub.Linkable = hub.Linkable || hub.Needed
 	}
 	if !s.wantsOne(lost) {
 		return

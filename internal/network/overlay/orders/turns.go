@@ -56,8 +56,7 @@ func (t *Turns) Of(source *peers.Peer) datagram.Turn {
 		}
 		index, last = index+before, last+before
 	}
-	far := t.peers.Distance.Known() && t.peers.Distance.Value() > datagram.Turns*timing.Turn
-	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn)), Far: far}
+	return datagram.Turn{Index: uint8(min(index, lastTurn)), Last: uint8(min(last, lastTurn)), Far: t.peers.IsFar()}
 }
 
 // Take notes the turn that a follower gives this device.

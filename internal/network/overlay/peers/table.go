@@ -146,6 +146,11 @@ func (t *Table) Timeout(p *Peer) time.Duration {
 	return t.FarRTT.Timeout()
 }
 
+// IsFar reports whether this device's least round trip off site is longer than its hubs' turns take, as by satellite.
+func (t *Table) IsFar() bool {
+	return t.Distance.Known() && t.Distance.Value() > datagram.Turns*timing.Turn
+}
+
 // Owes reports whether a peer has left an ask unanswered for so many timeouts, and if it may yet, wakes then.
 func (t *Table) Owes(p *Peer, timeouts int) bool {
 	return p.tries > 0 && t.ev.Due(p.owedSince+time.Duration(timeouts)*t.Timeout(p))
