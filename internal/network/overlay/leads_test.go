@@ -35,3 +35,23 @@ func TestALoneDeviceTurnsToItsOtherHubsBeforeItGivesUpOnADeadOne(t *testing.T) {
 		t.Error("it waited until that hub was silent")
 	}
 }
+
+func TestALoneDeviceSparesHubsThatAreLateUnlessItsOwnIsDead(t *testing.T) {
+	w, d, hubs := loneAmongHubs(t)
+	w.forge = func(from *device, m *Message) {
+		if from != d {
+			m.Congestion = 1
+		}
+	}
+	w.pass(timing.Idle)
+	grow(hubs...)
+	if w.pass(timing.IdleCheck); len(d.told.Leads) > 0 {
+		t.Fatal("it would fetch a second copy of an entry that is on its way")
+	}
+	grow(d)
+	d.hubsOf()[0].off = true
+	grow(hubs...)
+	if w.pass(timing.Chores); len(d.told.Leads) == 0 {
+		t.Error("it waits for a dead hub")
+	}
+}

@@ -60,12 +60,21 @@ func (l *Leads) Tend() {
 	}
 }
 
-// isDue gives a link to a hub that answers half the time that Spares does. While hubs are congested, a late answer shows nothing.
+// isDue gives a link to a hub that answers half the time that Spares does. While hubs are congested it gets nearly all, since
+// the entry is on its way, and a second copy for each caller would make them later still.
 func (l *Leads) isDue(said *lead) bool {
-	s, patience := l.spares, timing.Chores/2
-	serves := func(hub *peers.Peer) bool { return hub.Linked() && !s.peers.Owes(hub, peers.LateAfter) }
-	if s.congested() {
-		patience, serves = timing.Pass/2, (*peers.Peer).Linked
+	patience := timing.Chores / 2
+	if l.spares.congested() {
+		patience = timing.Pass - timing.Queued
 	}
-	return !slices.ContainsFunc(s.place.Far, serves) || s.ev.Due(said.since+patience)
+	return !slices.ContainsFunc(l.spares.place.Far, l.serves) || l.spares.ev.Due(said.since+patience)
+}
+
+// serves reports whether a hub has a link, and may yet answer. One that is congested is given up on only after 10 s, and asked every 2.
+func (l *Leads) serves(hub *peers.Peer) bool {
+	s := l.spares
+	if !hub.Linked() || !s.peers.Owes(hub, peers.LateAfter) {
+		return hub.Linked()
+	}
+	return s.congested() && !s.ev.Due(hub.OwedSince()+timing.Queued*3/2)
 }
