@@ -165,6 +165,9 @@ func (l *Layout) TimedCrossings(v *view.View, now clock.Time, beside []End) (inF
 			inForce = append(inForce, c)
 			continue
 		}
+		if !v.MayHaveStarted(rule, now) { // so none hands over to it, and the search is spared
+			continue
+		}
 		for _, earlier := range timed {
 			if !v.HandsOver(earlier, rule, now) {
 				continue

@@ -128,3 +128,16 @@ func TestTheTextOfARulesScope(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkRulesThatHaveYetToStart is what a gateway's guards ask each second.
+func BenchmarkRulesThatHaveYetToStart(b *testing.B) {
+	s, rules := newSite(b, "gateway"), make([]string, 990)
+	for i := range rules {
+		rules[i] = fmt.Sprint("192.168.7.1 -> 192.168.7.2 tcp/", i+1, twoHours)
+	}
+	s.rules("north", rules...)
+	s.view.Origin = noon.UnixMilli()
+	for l := s.gate.Layout(&s.view); b.Loop(); {
+		l.TimedCrossings(&s.view, s.now, nil)
+	}
+}
