@@ -21,12 +21,20 @@ func (w *world) renumber(hubs int) {
 
 func TestAnIdleDeviceWithANewAddressIsSoonReached(t *testing.T) {
 	const hubs = 8
+	sites := func(t *testing.T) *world { return settled(t, hubs, 1, 1, 1, 1, 1, 1, 1, 1, 6, 6, 6) }
 	for name, c := range map[string]struct {
-		world   func(*testing.T) *world
+		world func(*testing.T) *world
+		// sources is how many hubs it or its site has.
 		sources time.Duration
 	}{
 		"alone":  {func(t *testing.T) *world { return roaming(t, hubs, 20, 0, func(*device, *Surroundings) {}) }, datagram.Turns},
-		"a site": {func(t *testing.T) *world { return settled(t, hubs, 1, 1, 1, 1, 1, 1, 1, 1, 6, 6, 6) }, borders},
+		"a site": {sites, siteLinks},
+		"no gateway": {func(t *testing.T) *world {
+			w := sites(t)
+			w.sites[hubs][0].off = true
+			w.pass(settling)
+			return w
+		}, borders + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -44,12 +44,17 @@ type Monitor struct {
 
 	// busyUntil is when checks go back to the idle pace.
 	busyUntil time.Duration
+	// orderAt is when the newest order came.
+	orderAt time.Duration
 }
 
 // New returns the Monitor of an idle device.
 func New(ev *event.Context, table *peers.Table, list *hubs.List, at *place.Place, orders Orders, load Load) *Monitor {
-	return &Monitor{ev: ev, peers: table, hubs: list, place: at, orders: orders, load: load}
+	return &Monitor{ev: ev, peers: table, hubs: list, place: at, orders: orders, load: load, orderAt: event.LongAgo}
 }
+
+// OrderCame follows a new order.
+func (m *Monitor) OrderCame() { m.orderAt = m.ev.Now }
 
 // Hurry says that this device is carrying tunnel traffic, or checks for one that is.
 func (m *Monitor) Hurry() {
@@ -121,7 +126,7 @@ func (m *Monitor) pause(p *peers.Peer) time.Duration {
 	case m.Busy() && m.isFirstAlive(p):
 		return timing.BusyCheck
 	case !m.hubs.HasSelf() && slices.Contains(m.place.Far, p):
-		return m.hubsPause(p)
+		return min(m.hubsPause(p), m.bordersPause(p))
 	}
 	return timing.IdleCheck
 }
@@ -135,6 +140,19 @@ func (m *Monitor) hubsPause(hub *peers.Peer) time.Duration {
 		return timing.IdleCheck
 	}
 	return min(timing.IdleCheck, slices.MaxFunc(far, byAsk).AskedAt()-hub.AskedAt()+timing.IdleCheck/time.Duration(len(far)))
+}
+
+// bordersPause does the same for a site. After an order its borders check their hubs in turn, and each between two of the gateway's checks.
+func (m *Monitor) bordersPause(hub *peers.Peer) time.Duration {
+	at, borders := m.place, m.ev.M()
+	if at.Gateway == nil {
+		borders++
+	}
+	turn := m.orderAt + timing.IdleCheck*time.Duration(2*at.Rank+1)/time.Duration(2*borders)
+	if shares := at.PlainBorder() && len(at.Members) > 0 && hub == at.Far[0]; !shares || hub.AskedAt() >= turn {
+		return timing.IdleCheck
+	}
+	return turn - hub.AskedAt()
 }
 
 // isFirstAlive reports whether a peer is a source, and all those before it would have been given up on but for their congestion.
