@@ -396,6 +396,10 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
 		s.askVouchers(ctx, session)
 		result, err = d.carryOut(session, o)
+		if standing := s.stillStanding(ctx, d.requests); err == nil && len(standing) < len(d.requests) {
+			d.requests = standing
+			return errEndedMeanwhile // so these signatures never leave
+		}
 		if err == nil && !d.proposal && !s.isAgent && d.refused(session, result.Held) {
 			return errUnpublished // the command fails, so nothing may go out now, or stay for an agent to sign
 		}
@@ -408,7 +412,9 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		result.Held = cmp.Or(result.Held, whyUnpublished(session.Survey().Waiting))
 		return errUnpublished // or a later command would surprise its owner by signing it
 	})
-	if errors.Is(err, errUnpublished) {
+	if errors.Is(err, errEndedMeanwhile) {
+		return s.sign(ctx, d, o)
+	} else if errors.Is(err, errUnpublished) {
 		return result, outcome, nil
 	} else if err != nil {
 		return result, outcome, s.unrecorded(ctx, result.Bundle, err)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/delegation"
 	"qmesh/internal/core/signer"
 )
@@ -65,6 +67,30 @@ func (g *agent) answerable(ctx context.Context, open []delegation.Request) ([]de
 		return ready, nil
 	}
 	return ready, c.stale
+}
+
+var errEndedMeanwhile = errors.New("a request was ended while the key signed")
+
+// stillStanding returns those of the requests that a round has read which are known to be open, queued or logged now. A key can take seconds to sign.
+func (s *sitting) stillStanding(ctx context.Context, read []delegation.Request) []delegation.Request {
+	if len(read) == 0 {
+		return nil
+	}
+	now, _ := s.svc.Requests(ctx) // a failure shows none
+	open := func(r delegation.Request) bool {
+		return slices.ContainsFunc(now.Open, func(o delegation.Request) bool { return o.Tally.Change == r.Tally.Change })
+	}
+	if lists.Every(read, open) {
+		return read
+	}
+	l, err := peekLedger(ctx, s.svc)
+	if err != nil {
+		return lists.Filter(read, open)
+	}
+	return lists.Filter(read, func(r delegation.Request) bool {
+		id := r.Tally.Change
+		return open(r) || l.HeldChange(id) != nil || l.Fate(id, r.Change.Base, l.Head().Hash) == chain.Landed
+	})
 }
 
 var errUnvouched = errors.New("too few vouchers answer, so a delegate's change is not logged yet")

@@ -30,11 +30,16 @@ type returningDevice struct {
 	status   api.Status
 	unproven bool
 	approved bool
+	// rejectedAfter is how many times the request is shown, or 0 if it stays open.
+	rejectedAfter, shown int
 }
 
 func (d *returningDevice) Status(context.Context) (api.Status, error) { return d.status, nil }
 
 func (d *returningDevice) Requests(context.Context) (api.Requests, error) {
+	if d.shown++; d.rejectedAfter > 0 && d.shown > d.rejectedAfter {
+		return api.Requests{}, nil
+	}
 	return api.Requests{Open: []delegation.Request{d.request}}, nil
 }
 
@@ -92,6 +97,22 @@ func TestAnAgentApprovesOnlyFromACurrentView(t *testing.T) {
 		troubles := d.agent(t, chaintest.AdminName(1)).round(t.Context(), true)
 		if d.approved != (name == "missed nothing" || d.status.Links != nil) {
 			t.Errorf("an agent that %s approved: %v, and said %v", name, d.approved, troubles)
+		}
+	}
+}
+
+func TestAnAgentKeepsNothingThatItSignedForARequestWhichWasRejectedMeanwhile(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: chaintest.Clinics(1, 3)})
+	org.Append(org.Change(chaintest.Delegate(9, time.Now().Add(time.Hour))))
+	hire := roster.Change{Base: 1, Add: []roster.Member{chaintest.Device{Name: "new", Networks: []string{"clinic-1"}, Tags: []string{"staff"}}.Member(1)}}
+	hire = chaintest.Warrant(org.Head.Roster, hire, 0, time.Now())
+	for rejectedAfter, lands := range []bool{true, false} {
+		d := &returningDevice{rejectedAfter: rejectedAfter, request: delegation.Request{Change: &hire, Tally: chain.Tally{Change: hire.ID()}}}
+		d.Ledger = org.Ledger()
+		g := d.agent(t, chaintest.AdminName(0))
+		troubles := append(g.round(t.Context(), true), g.round(t.Context(), false)...)
+		if voted := len(d.Nodes()) > 0 || d.Head().Hash != org.Head.Hash; voted != lands || d.approved != lands {
+			t.Errorf("rejected is %t, voted is %t, approved is %t, and it said %v", !lands, voted, d.approved, troubles)
 		}
 	}
 }
