@@ -155,7 +155,7 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 		return Degraded, "cut off from most other sites", false
 	case slices.ContainsFunc(s.speakers, gone):
 		return Degraded, GatewaySilent, n.now-n.doubtedAt > n.patience()
-	case n.hasBenched(s):
+	case n.hasIdleSpare(s):
 		return Degraded, "its new gateway is still at another site", false
 	case len(n.silentVouchers(s)) > 0:
 		return Degraded, GatewayUnheard, false

@@ -103,14 +103,20 @@ func (n *Node) askWhere(gateway wire.Key) bool {
 }
 
 // benched reports whether a voucher's last pulse came from another site than its own. It may only seem so to the voucher, since
-// a network of lone laptops has no site. So it must be alone, and a stand-in or another gateway must have shown that there is one.
+// a network of lone laptops has no site. So a stand-in or another gateway must have shown that there is one. A gateway's mere
+// company shows that only while the spare has had none, since laptops call their network's vouchers from anywhere.
 func (n *Node) benched(s *site, sp *speaker) bool {
-	if said := sp.benchedAt != 0 && (!sp.known || sp.heard-sp.benchedAt < n.lateAfter()); !said || sp.pulse.Up > 1 {
+	if said := sp.benchedAt != 0 && (!sp.known || sp.heard-sp.benchedAt < n.lateAfter()); !said {
 		return false
 	}
 	hadCompany := func(other *speaker) bool { return other.pulse.Up >= household }
 	hasLAN := s.standIn().known || s.hadBenched || slices.ContainsFunc(s.speakers, n.hasArrived)
 	return hasLAN || !sp.visited && (hadCompany(&s.former) || slices.ContainsFunc(s.speakers, hadCompany))
+}
+
+// hasIdleSpare leaves out one that its network's devices call, which may stand in a data centre for good.
+func (n *Node) hasIdleSpare(s *site) bool {
+	return slices.ContainsFunc(s.speakers, func(sp *speaker) bool { return n.benched(s, sp) && sp.pulse.Up <= 1 })
 }
 
 func (n *Node) hasBenched(s *site) bool {

@@ -164,7 +164,8 @@ func TestASecondGatewayThatItsSiteHasCalledDoesNotHideThatItIsDark(t *testing.T)
 	others := w.gateways[:6]
 	old.off, spare.around.Nearby, spare.around.Peers = false, []wire.Key{others[0].key}, old.around.Nearby
 	w.run(promise)
-	old.off, spare.around.Peers = true, nil
+	w.want(others, old, OK)
+	old.off, spare.around.Peers = true, old.around.Nearby[:1] // which is at home
 	w.run(2 * promise)
 	w.want(others, old, Dark, "site-dark site6")
 }
