@@ -17,6 +17,7 @@ func TestANewDeviceWarnsOnlyOnceItsFirstLeaseIsOverdue(t *testing.T) {
 		move(1, d)
 		d.stored, d.events = Stored{}, nil
 		d.boot()
+		d.restart() // as after an import with no daemon
 		w.Run(wait)
 		if said := d.keeper.Status(d.now()).Warnings(); len(said) != 1 || !strings.Contains(said[0], "has not had a lease yet") {
 			t.Errorf("after %v it says %q", wait, said)
@@ -25,6 +26,11 @@ func TestANewDeviceWarnsOnlyOnceItsFirstLeaseIsOverdue(t *testing.T) {
 		w.wantLeases(t, time.Minute, d)
 		if w.Run(time.Second); !slices.Equal(d.events, want) {
 			t.Errorf("after %v: events %v, want %v", wait, d.events, want)
+		}
+		move(1, d)
+		d.machine.Battery = false
+		if d.boot(); d.keeper.Status(d.now()).Awaited {
+			t.Error("a reboot has made it forget that it had a lease")
 		}
 	}
 }

@@ -27,6 +27,9 @@ type record struct {
 	First  origin `cbor:"8,keyasint,omitempty"`
 }
 
+// neverHeld is the Left of a device that has yet to get its first lease. An earlier release reads it as none left.
+const neverHeld = -1
+
 func (r *record) sameBoot(m clock.Machine, now clock.Time) bool {
 	// An earlier release left a container's offset out of the id. Then the wall clock must show that it is the same.
 	bare := strings.HasPrefix(m.BootID, r.BootID+" ") && (r.wallElapsed(now)-(now.Boot-r.Boot)).Abs() < 2*time.Second
@@ -83,6 +86,9 @@ func (k *Keeper) restore() error {
 	if err != nil {
 		return err
 	}
+	if r.Left == neverHeld {
+		r.Left, k.holder.firstBy = 0, k.now.Boot+firstPatience
+	}
 	if r.sameBoot(k.cfg.Machine, k.now) {
 		k.storedEnd = r.end()
 		k.mint = r.Mint // a file that is being carried survives a restart
@@ -134,6 +140,9 @@ func (k *Keeper) stepRecord() time.Duration {
 			was.First = k.calendar.first
 		}
 		stored := *was
+		if k.holder.awaitsFirst() {
+			stored.Left = neverHeld
+		}
 		stored.Wall = now.Wall.Add(-k.cfg.machineNow().Lag).UnixMilli() // the next boot counts the time off by the hardware clock
 		shorter := k.storedEnd.After(time.UnixMilli(stored.Wall).Add(left + clockDrift))
 		k.storedEnd = stored.end()

@@ -20,6 +20,8 @@ func (k *Keeper) warnAt() time.Duration { return k.facts.length() * 3 / 4 }
 // firstPatience is how long a new device waits for its first lease before it warns. Thousands may be starting at once.
 const firstPatience = time.Minute
 
+func (h *holder) awaitsFirst() bool { return h.firstBy != 0 && h.lapsed() }
+
 // stepPhase announces each change of phase once.
 func (k *Keeper) stepPhase() time.Duration {
 	h, now := &k.holder, k.now.Boot
@@ -103,7 +105,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
 	s.OwnAhead = k.calendar.ownAhead()
-	s.Unproven, s.Awaited = k.forgetful(), k.holder.firstBy != 0 && k.holder.lapsed()
+	s.Unproven, s.Awaited = k.forgetful(), k.holder.awaitsFirst()
 	s.Unset = s.Voucher && k.lacksDate() && k.calendar.resumed != 0 && len(k.calendar.coming) > 0
 	if v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
