@@ -43,3 +43,18 @@ The signatures' 6 ms is the limit with this library and this seal, so a laptop i
 | a smaller seal | [It risks every lease in a storm](ten-times.md). |
 | collecting half as often | It would save about 2 ms, and cost 4 MiB of an idle laptop's 25. Only the userspace mode, which the lab uses, collects this often. |
 | verifying entries on a thread of low priority | That thread holds the replica's lock, for which an incomplete order's signatures wait. Within one daemon, a complete order [already waits for no such work](bugs/the-reader-of-removals-waits-for-the-node.md). Between daemons it would help only where they share cores. |
+
+## A second look
+
+`perf` on 95 laptops among 100,000 members found the same flat profile: signatures 22%, the collector 14%, the scheduler and its monitor 14%, the disk 7% and growing stacks 3%. A removal makes 0.75 MB of garbage, and two fifths of that is the tables with which the library checks a seal.
+
+These pairs ran side by side on five busy cores, once each, with 30 sealers and a removal every 3 s.
+
+| option | a laptop's ms in 5 s | verdict |
+|---|---|---|
+| among over 30,000 members, the heap may grow by 45% in place of 20 | 36.3 became 34.6 | **Built.** It had collected at every second or third removal. A laptop's memory is still 23.4 MiB when idle, and 27.2 in place of 25.3 after ten removals |
+| the database's headers are read into one buffer | with the row above | Built. They were 4 kB of garbage each second |
+| one thread for each laptop, in the lab | 33.2 became 28.7 | Not taken. On a full machine it saved nothing, and the last bar came at 9.3 and 3.9 s, against 4.1 and 3.4 s |
+| a timer's goroutine enlarges its stack at once (`experiments/crowded-cores/larger-stacks.patch`) | 36.1, and 36.1 | Not taken. Growing stacks fell from 4.0 to 2.7% of the profile, which is within the noise of the whole |
+
+[Going ahead for an order](crowded-cores.md) costs about what the first row gains. So a laptop is no cheaper than it was, and still at about four times its limit. It wakes a thread some 400 times for a removal, for about 55 datagrams, and no one kind of wake is a large part.
