@@ -91,6 +91,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [crowds](crowds.md) | How does a whole site ask after one gateway or server without burying it? |
 | [busy-servers](busy-servers.md) | How do thousands of clients tell a late server from a broken path, and leave a dead relay together? |
 | [walled-sites](walled-sites.md) | Why did sites that pass only TCP fall silent for 35 s, when their own hubs had not died? |
+| [hunting-silences](hunting-silences.md) | Why were healthy flows silent for over 3 s, and what still makes them so? |
 | [restarting-a-server](restarting-a-server.md) | What bounds the return of 10,000 clients after a restart, and who repeats a lost message? |
 | [late-packets](late-packets.md) | How does an overloaded daemon deliver nothing late, and a paused one lose nothing? |
 | [floods](floods.md) | How do checks and other members' packets get past a flood? |

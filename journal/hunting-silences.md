@@ -19,7 +19,22 @@ A sender that restarts also needs a lease, a lookup, a probe and a handshake, wh
 
 ## Figures
 
-FIGURES
+Each cell is the flows that were silent for over 3 s, of 1,101, and then the longest silence in seconds. They are seeds 100 to 114, and I tuned on 0 to 19.
+
+| fault | 9ee9c0cb | 7342cc2d | after |
+|---|---|---|---|
+| none | 2; 4.0 | 2; 4.0 | 0; 2.7 |
+| two of six wide hubs die | 5; 5.0 | 5; 5.0 | 2; 3.0 |
+| the sites' gateways die | 4; 4.0 | 5; 4.0 | 3; 4.0 |
+| a carrier renumbers | 9; 4.6 | 9; 4.6 | 5; 4.8 |
+| sites with only TCP are renumbered | 48; 6.0 | 48; 5.0 | 1; 3.0 |
+| a carrier renumbers sites whose gateways are dead | 19; 6.9 | 18; 6.9 | 8; 4.5 |
+| callers restart, with gateways and three wide hubs dead | 134; 15 or more | 132; 15 or more | 104; 8.9 |
+
+The hubs' control traffic was 7% less in calm, and within 3% under each fault but one, where it fell by 7%.
+In the last row, a restarted caller's lease takes about 2 s of its silence, while it waits for dead hubs.
+
+I measured the rules in two steps, on the tuning seeds. The check at a flow's second packet, quicker rounds and the lookups took the renumbered sites with no gateway from 27 late flows to 8. Dialling again took the sites with only TCP from 48 to 2.
 
 ## Wrong guesses
 
@@ -31,5 +46,6 @@ FIGURES
 ## What is left
 
 - A sender that restarts behind a satellite takes up to 6 s to reach a site whose gateway is dead. That is about eight round trips, and two of them wait for the dead gateway. Asking a hub at the same time would double every lookup.
+- A direct flow by satellite takes 4.7 s to move when its sender's NAT changes address. It waits for three packets, a timeout and one probe before it tries a relay. The sender's neighbours know of the change sooner, and do not tell it.
 - Loss alone can silence a flow of one request a second for 3 s, between two links that each lose 2% in bursts. Only the program can repeat a lost reply.
 - For about 15 s after a large site starts, its records have not settled. If its gateway dies then, a flow can be silent for 4 s.
