@@ -18,6 +18,8 @@ const (
 	Acks
 	// Repairs means that it asks for lost messages again, when their sender offers that.
 	Repairs
+	// Resends means that it sends again a packet that its peer's restart has lost, and so reads Response.Started.
+	Resends
 )
 
 // A Handshake wraps one of WireGuard's handshake messages. WireGuard mixes the preshared key in only at the
@@ -37,8 +39,6 @@ type Handshake struct {
 	Life uint64 `cbor:"10,keyasint,omitempty"`
 	// Sent is the initiator's uptime when it sent this copy of its initiation.
 	Sent time.Duration `cbor:"11,keyasint,omitempty"`
-	// Started is how long ago the sender started, if it has just done so.
-	Started time.Duration `cbor:"17,keyasint,omitempty"`
 }
 
 // An Initiation asks for a session. Its Nonce is that of a Challenge, if it has had one.
@@ -48,7 +48,11 @@ type Initiation struct {
 }
 
 // A Response grants a session. It echoes the initiation's Stamp and Sent.
-type Response struct{ Handshake }
+type Response struct {
+	Handshake
+	// Started is the responder's own uptime, if it has just started.
+	Started time.Duration `cbor:"17,keyasint,omitempty"`
+}
 
 // A Challenge answers an initiation whose stamp went backwards, with a nonce to echo.
 type Challenge struct {

@@ -183,7 +183,7 @@ func (p *Peer) consumeResponse(v *view.View, n envelope.Response, now time.Durat
 	}
 	if keys, ok := a.Finish(n.Packet, presharedKey(shared(a.secrets, n.Epochs), v.Self, p.key)); ok {
 		p.table.rtt.add(now-n.Sent, now)
-		p.stageLast(n.Handshake, now)
+		p.stageLast(n.Life, n.Started, now)
 		p.forgetLapse(n.Handshake)
 		p.features.Store(n.Features)
 		p.finish(keys, n.Life, now)

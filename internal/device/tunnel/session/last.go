@@ -38,17 +38,18 @@ func (s *Session) forgetLast() {
 	}
 }
 
-// started is envelope.Handshake.Started.
-func (t *Table) started() time.Duration {
-	if up := t.Uptime(); up < giveUpAfter {
-		return up
+// started is envelope.Response.Started, for a peer that reads it.
+func (p *Peer) started(now time.Duration) time.Duration {
+	if now < giveUpAfter && p.Offers(envelope.Resends) {
+		return now
 	}
 	return 0
 }
 
-// stageLast follows a peer's handshake. Only a packet that left after the peer's start is sure to be lost, and no other may arrive twice.
-func (p *Peer) stageLast(n envelope.Handshake, now time.Duration) {
-	if last := p.last.Swap(nil); last != nil && last.on.with != n.Life && now-last.at < n.Started {
+// stageLast follows a handshake that gives a peer's life and uptime. Only a packet that left after its start is sure to be lost, and no other may arrive twice.
+func (p *Peer) stageLast(life uint64, uptime, now time.Duration) {
+	last := p.last.Swap(nil)
+	if restarted := last != nil && last.on.with != life && uptime < giveUpAfter; restarted && now-last.at < uptime {
 		p.table.peers.stage(p, last.Staged)
 	}
 }

@@ -106,7 +106,7 @@ func (t *Table) features() (f envelope.Features) {
 	if t.cfg.Mux.ReadsECN() {
 		f |= envelope.ReadsECN
 	}
-	return f | envelope.Echoes | envelope.Acks | envelope.Repairs
+	return f | envelope.Echoes | envelope.Acks | envelope.Repairs | envelope.Resends
 }
 
 // act changes a peer, unless it has been dropped.

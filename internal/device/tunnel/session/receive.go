@@ -28,7 +28,7 @@ func (p *Peer) postCheck(session uint32) { p.post(envelope.Check{Session: sessio
 
 // dated brings what a handshake says of its sender up to date, for each copy that leaves.
 func (p *Peer) dated(h envelope.Handshake) envelope.Handshake {
-	h.Life, h.Reopened, h.Started = p.life, p.table.reopened(p.key), p.table.started()
+	h.Life, h.Reopened = p.life, p.table.reopened(p.key)
 	return h
 }
 

@@ -41,7 +41,7 @@ func (p *Peer) consumeInitiation(v *view.View, n envelope.Initiation, now time.D
 		return
 	case last.reply != nil && n.Stamp == last.stamp:
 		last.reply.Sent = n.Sent
-		p.post(envelope.Response{Handshake: p.dated(*last.reply)})
+		p.post(envelope.Response{Handshake: p.dated(*last.reply), Started: p.started(now)})
 		return
 	}
 	r, ok := p.identity.Read(n.Packet)
@@ -59,14 +59,14 @@ func (p *Peer) consumeInitiation(v *view.View, n envelope.Initiation, now time.D
 		return
 	}
 	p.stopInitiating()
-	p.stageLast(n.Handshake, now)
+	p.stageLast(n.Life, n.Sent, now)
 	p.forgetLapse(n.Handshake)
 	p.features.Store(n.Features)
 	secret := shared(v.Secrets, n.Epochs)
 	reply := envelope.Handshake{Stamp: n.Stamp, Sent: n.Sent, Epochs: epochs(secret), NewestEpoch: newest(v.Secrets), Features: p.table.features()}
 	reply.Packet = p.respond(r, presharedKey(secret, v.Self, p.key), n.Life, now)
 	last.stamp, last.reply = n.Stamp, &reply
-	p.post(envelope.Response{Handshake: p.dated(reply)})
+	p.post(envelope.Response{Handshake: p.dated(reply), Started: p.started(now)})
 }
 
 // respond makes a session that awaits the peer's first packet, and returns the response.
