@@ -16,6 +16,8 @@ import (
 const (
 	// The repeats are at least lodgeGap apart, slow down as they age, and end after lodgeFor.
 	lodgeGap, lodgeFor = time.Second, 2 * time.Minute
+	// They come lodgeHaste times as often while hubs that they need are silent, since a flood may be taking nine in ten.
+	lodgeHaste = 8
 	// They are for the newest mostLodged keys, and leave out an import that names more, which is no theft's.
 	mostLodged = 8
 )
@@ -59,6 +61,12 @@ func (all *lodgings) takeDue(now time.Duration, barred func(wire.Key) bool) (due
 	return due
 }
 
+// hasten brings a key's next repeat forward. All the keys share the quicker pace.
+func (all lodgings) hasten(now time.Duration, key wire.Key) {
+	l := &all[slices.IndexFunc(all, func(l lodging) bool { return l.key == key })]
+	l.at = min(l.at, now+(l.at-now)*time.Duration(len(all))/lodgeHaste)
+}
+
 func (r *Replica) lodgeAgain() {
 	for _, key := range r.lodged.takeDue(r.now.Boot, r.isBarred) {
 		b := r.waitingAgainst(key)
@@ -68,6 +76,10 @@ func (r *Replica) lodgeAgain() {
 		body, members := r.pushMessage(b).whole, r.ledger.Roster()
 		hubs := members.AnchorsAmong(key, r.v.around.Hubs)
 		if m := members.Authority().M(); len(hubs) < m { // a flood makes hubs seem silent
+			silent := members.AnchorsAmong(key, r.v.around.Silent)
+			if hubs = append(hubs, silent...); len(silent) > 0 {
+				r.lodged.hasten(r.now.Boot, key)
+			}
 			hubs = append(hubs, lists.Without(members.Anchors(key), hubs)...)
 		}
 		hubs = slices.DeleteFunc(hubs, r.isBarred)

@@ -49,6 +49,9 @@ func (c *Courier) Send(p *peers.Peer, pkt packet.Packet) {
 		c.sender.On(p, p.Path, pkt)
 	case c.ev.View.IsVoucher(p.Key) && !c.ev.Loopback:
 		c.sender.Via(p, nil, pkt)
+		if c.sender.isSilent(p) && p.Path.UDP() && pkt.Channel == packet.Replica { // it may only be flooded, and so may every relay
+			c.sender.Write(p, p.Path.Hop, pkt)
+		}
 	case !c.tryWay(p, pkt):
 		c.held.Hold(p, pkt, peers.Path{})
 		c.lookups.Locate(p)

@@ -20,10 +20,10 @@ func floodHubs(from *Seat, every time.Duration) {
 	from.Net.After(every, func() { floodHubs(from, every) })
 }
 
-// Every hub's downlink is offered five times what it carries. Each admin signs at a site of their own.
-func TestSignaturesMeetAtHubsThatAreAllFlooded(t *testing.T) {
-	t.Parallel()
-	w, vans := thinRelays(6)
+// barredPastAFlood offers every hub's downlink five times what it carries, and has each admin
+// sign at a site of their own. It reports whether the key is barred everywhere within 30 s.
+func barredPastAFlood(draw uint64) bool {
+	w, vans := drawThinRelays(6, draw)
 	floodHubs(vans[5], 2*ms)
 	w.pass(15 * time.Second)
 	stolen := w.stolen[:1]
@@ -36,10 +36,25 @@ func TestSignaturesMeetAtHubsThatAreAllFlooded(t *testing.T) {
 	began := w.net.Now()
 	for slices.ContainsFunc(w.seats, func(s *Seat) bool { return s != vans[5] && !s.device.(*stack).view.IsBarred(stolen[0]) }) {
 		if w.pass(time.Second); w.net.Now()-began > 30*time.Second {
-			t.Fatal("the key was not barred everywhere in 30 s")
+			return false
 		}
 	}
-	t.Logf("it took %v", w.net.Now()-began)
+	return true
+}
+
+func TestSignaturesMeetAtHubsThatAreAllFlooded(t *testing.T) {
+	t.Parallel()
+	if !barredPastAFlood(0) {
+		t.Fatal("the key was not barred everywhere in 30 s")
+	}
+}
+
+// Nine datagrams in ten are lost, so one draw shows little. About one in forty misses.
+func TestSignaturesMeetPastAFloodInMostDraws(t *testing.T) {
+	t.Parallel()
+	if missed := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7, 8}, barredPastAFlood); len(missed) > 2 {
+		t.Errorf("the draws %v took over 30 s", missed)
+	}
 }
 
 // One device sends over twice what its hub can carry, and never hears of a ration. Another sends 80 kB a second through the same hub.

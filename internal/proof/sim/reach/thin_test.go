@@ -96,9 +96,11 @@ func TestARationThatFreesNothingIsLifted(t *testing.T) {
 }
 
 // thinRelays starts three hubs of 1 Mbit/s, four sites, and some lone devices behind hard NATs, which it returns.
-func thinRelays(lone int) (w *world, vans []*Seat) {
+func thinRelays(lone int) (w *world, vans []*Seat) { return drawThinRelays(lone, 0) }
+
+func drawThinRelays(lone int, draw uint64) (w *world, vans []*Seat) {
 	const hubs = 3
-	w = newWorld(1, Options{Design: Shipped})
+	w = newWorld(1, Options{Design: Shipped, Draw: draw})
 	w.layOut(shape{sites: hubs + 4, fewest: 2, most: 2, reachable: hubs, on443: hubs, lone: lone, lease: 48 * time.Hour})
 	for _, at := range w.sites[:hubs] {
 		at.Set(simnet.Uplink{Delay: 10 * ms, Up: 1e6, Down: 1e6, Queue: 800 * ms, NAT: at.Uplink().NAT})
