@@ -17,7 +17,7 @@ type Surroundings struct {
 	Sources []wire.Key
 	// Followers lists the peers that turn to the device.
 	Followers []wire.Key
-	// Silent lists the peers that it has a use for, and has given up on. Their links may stand for 10 s more.
+	// Silent lists the peers that it has given up on, whose links stand for some 10 s more. A hub lists none.
 	Silent []wire.Key
 	// Nearby lists the devices heard on its LAN, sorted.
 	// Borders lists those of them that say that a hub answers them.

@@ -28,6 +28,8 @@ type Links struct {
 	Above     []wire.Key
 	Congested bool
 	Leads     []lease.Lead
+	// Dead is its Silent. Unlike that of the routes, it holds a peer that is no longer wanted, such as a gateway that has left the LAN.
+	Dead []wire.Key
 }
 
 // ForReplica returns what the replica is to know of a device's place.
@@ -39,7 +41,7 @@ func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundi
 		nearby = lists.Without(nearby, l.Silent)
 	}
 	return lease.Surroundings{
-		Sources: l.Sources, Followers: l.Followers, Silent: l.Silent, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
+		Sources: l.Sources, Followers: l.Followers, Silent: l.Dead, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
 		Tier: l.Tier, Above: l.Above, Congested: l.Congested, Leads: l.Leads,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
 		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
@@ -61,6 +63,9 @@ func (n *Node) choose() {
 	}
 	l := Links{Tier: at.Tier, Above: at.AnsweringAbove(), Leads: n.leads.List(), Links: n.chooser.Links()}
 	l.Missing = n.names.Missing()
+	if !n.hubs.HasSelf() {
+		l.Dead = peers.Keys(n.peers.All(), func(p *peers.Peer) bool { return p.Linked() && p.Silent() })
+	}
 	l.Ration, l.Enlisted = n.uplink.Ration(), v.Alarm == footing.Enlisted && n.ev.InLargeMesh()
 	if l.Congested, l.Budgets = n.reports.Publish(); !reflect.DeepEqual(l, n.told) {
 		n.told, n.out.Links = l, &l
