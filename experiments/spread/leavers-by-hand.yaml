@@ -1,5 +1,5 @@
 # Admins remove 300 members in one change, and the last signs some seconds after the rest. A theft is decided a second later.
-# A region misses both that and a second such removal, and returns.
+# A region then misses a second such removal, and returns.
 version: 1
 name: leavers-by-hand
 seed: 1
@@ -17,9 +17,9 @@ sites:
 traffic:
   - {kind: probes, from: [all, "!road*"], flows: 40, every: 500ms}
 steps:
-  - {at: 10s, do: remove, on: dsl1-3, logged: 299, approvals: &late [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin5, place: desk-1, after: 6s}]}
-  - {at: 12s, do: remove, on: dsl2-3, stolen: true, rate: 50, approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin6, place: desk-2, after: 5s}]}
-  - {at: 23s, do: partition, on: ["dsl[345]", satellite1, thin], for: 17s}
-  - {at: 24s, do: remove, on: dsl1-4, logged: 299, approvals: *late}
-duration: 55s
+  - {at: 5s, do: remove, on: dsl1-3, logged: 299, approvals: &late [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin5, place: desk-1, after: 6s}]}
+  - {at: 7s, do: remove, on: dsl2-3, stolen: true, rate: 50, approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin6, place: desk-2, after: 5s}]}
+  - {at: 16s, do: partition, on: ["dsl[345]", satellite1, thin], for: 30s}
+  - {at: 17s, do: remove, on: dsl1-4, logged: 299, approvals: *late}
+duration: 54s
 expect: [one-chain, cut-off]
