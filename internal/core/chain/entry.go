@@ -169,6 +169,17 @@ func (e *Entry) Open() (Body, error) {
 	return wire.Decode[Body](e.Body)
 }
 
+// SkimGateways returns the changes of an entry that has been opened before, as roster.SkimGateways does.
+func (e *Entry) SkimGateways() (changes []roster.Change) {
+	const changesField = 1
+	if r := wire.NewReader(e.Body); r.Map() > 0 && r.Uint() == changesField {
+		for range r.Array(1) {
+			changes = append(changes, roster.SkimGateways(r))
+		}
+	}
+	return changes
+}
+
 // A Record is an entry with votes on it, and with its seal if it has its own.
 type Record struct {
 	Entry Entry        `cbor:"1,keyasint"`

@@ -3,10 +3,8 @@ package replica
 import (
 	"slices"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
 
@@ -38,7 +36,7 @@ func (r *Replica) Notice(key wire.Key) ([]byte, error) {
 }
 
 // These bound the time for which one call of EverGateway holds the replica.
-const entriesPerRecall, bytesPerRecall = 50, 128 << 10
+const entriesPerRecall, bytesPerRecall = 50, 1 << 20
 
 // pastGateways holds the devices that the first read entries made gateways.
 type pastGateways struct {
@@ -46,48 +44,12 @@ type pastGateways struct {
 	keys map[wire.Key]bool
 	// removedAt gives the entry that removed each, if one has.
 	removedAt map[wire.Key]uint64
-	seen      seenRemovals
 }
 
-// seenRemovals follows the removals that a voucher has accepted one by one. A removal of hundreds pushes its own first
-// devices' places out of the roster, and any of those that still calls would have every hub read the whole log.
-type seenRemovals struct {
-	// members is the roster that it has followed up to, from one whose removals had the serial number since.
-	members *roster.Roster
-	since   uint64
-	// gateways holds those of the removed that were gateways.
-	gateways map[wire.Key]bool
-}
-
-// follow takes in some news, which has left a roster at the head.
-func (s *seenRemovals) follow(self wire.Key, news chain.News, head *roster.Roster) {
-	if !head.Authority().IsVoucher(self) { // which holds few entries
-		*s = seenRemovals{}
-		return
-	}
-	if s.members == nil || news.Jumped {
-		*s = seenRemovals{members: head, since: head.Removals().Serial, gateways: map[wire.Key]bool{}}
-		return
-	}
-	for _, n := range news.Accepted {
-		for _, key := range lists.Filter(n.Removes, s.members.WasGateway) {
-			s.gateways[key] = true
-		}
-		s.members = n.Roster
-	}
-}
-
-func (s *seenRemovals) wasNoGateway(key wire.Key) bool {
-	return s.members != nil && s.members.RemovedAfter(key, s.since) && !s.gateways[key]
-}
-
-// EverGateway is Roster.WasGateway for a device whose place the roster has forgotten. It goes by the entries that this
+// EverGateway is Roster.WasGateway for a device whose place is forgotten, or had changed by its removal. It goes by the entries that this
 // device holds, which at a voucher are all. Call it until it is sure, since each call reads only a few.
 func (r *Replica) EverGateway(key wire.Key) (was, sure bool) {
 	g := &r.pastGateways
-	if g.seen.wasNoGateway(key) {
-		return false, true
-	}
 	if g.keys == nil {
 		g.keys, g.removedAt = map[wire.Key]bool{}, map[wire.Key]uint64{}
 	}
@@ -97,8 +59,7 @@ func (r *Replica) EverGateway(key wire.Key) (was, sure bool) {
 			return g.keys[key], true
 		}
 		bytes += len(record.Entry.Body)
-		body, _ := record.Entry.Open() // it was opened when it was accepted
-		for _, c := range body.Changes {
+		for _, c := range record.Entry.SkimGateways() {
 			g.note(c)
 		}
 	}

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -53,19 +55,28 @@ func TestAHubThatPassedARemovalByCheckpointHasItsNotice(t *testing.T) {
 	}
 }
 
-// The log is too long for one call to read.
-func TestAHubThatSawARemovalKnowsAtOnceWhoWasNoGateway(t *testing.T) {
-	m := newMesh(t, 4, 4)
-	m.org.Fill(300, 0)
-	hub := m.start(gateway(1))
-	hub.take(records(m.org.Append(m.org.Remove(laptop(2, 2)))))
-	hub.take(records(m.org.Append(m.org.Change(roster.Change{Remove: []wire.Key{m.org.Key(laptop(2, 1)), m.org.Key(gateway(2))}}))))
-	if was, sure := hub.EverGateway(m.org.Key(laptop(2, 1))); was || !sure {
-		t.Errorf("a laptop was a gateway: %v; sure: %v", was, sure)
+func TestADeviceThatLostItsRouteBeforeItsRemovalWasAGateway(t *testing.T) {
+	m := newMesh(t, 3, 4)
+	hub, key := m.start(gateway(1)), m.org.Key(laptop(2, 1))
+	routes := []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}
+	for _, e := range []roster.MemberEdit{{Key: key, AddRoutes: routes}, {Key: key, DropRoutes: routes}} {
+		hub.take(records(m.org.Append(m.org.Change(roster.Change{Edit: []roster.MemberEdit{e}}))))
 	}
-	for _, name := range []string{gateway(2), laptop(2, 2)} { // it began to follow only after the second
-		if was, sure := hub.EverGateway(m.org.Key(name)); !was && sure {
-			t.Errorf("it is sure that %s was no gateway", name)
-		}
+	hub.take(records(m.org.Append(m.org.Remove(laptop(2, 1)))))
+	if was, sure := hub.EverGateway(key); !was || !sure {
+		t.Errorf("it was a gateway: %v; sure: %v", was, sure)
+	}
+}
+
+func TestAHubDecodesNoLaptopToLearnWhoWasAGateway(t *testing.T) {
+	const laptops = 1000
+	m := newMesh(t, 3, laptops/3)
+	hub := m.start(gateway(1))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	was, sure := hub.EverGateway(m.org.Key(gateway(2)))
+	runtime.ReadMemStats(&after)
+	if objects := after.Mallocs - before.Mallocs; !was || !sure || objects > laptops {
+		t.Errorf("it was a gateway: %v; sure: %v; that took %d objects", was, sure, objects)
 	}
 }

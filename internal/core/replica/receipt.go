@@ -89,9 +89,8 @@ func (v *vouching) removedUnbarred(barred []wire.Key) (keys []wire.Key) {
 	})
 }
 
-// noteRemovals gathers what removedUnbarred and EverGateway are to look at.
+// noteRemovals gathers what removedUnbarred is to look at.
 func (v *vouching) noteRemovals(news chain.News) {
-	v.r.pastGateways.seen.follow(v.r.self, news, v.r.ledger.Roster())
 	for _, n := range news.Accepted {
 		v.removed = append(v.removed, n.Removes...)
 	}

@@ -88,13 +88,6 @@ func (r *Roster) MayHaveBeenMember(key wire.Key) bool {
 	return forgotten || gone.Name != ""
 }
 
-// RemovedAfter reports whether a key is known to have been removed since Removals had some Serial.
-func (r *Roster) RemovedAfter(key wire.Key, serial uint64) bool {
-	c, _ := r.sets[removedSet].Get(Removed{Key: key}.record(0)[:wholeKey])
-	gone, own, whole := readRemoved(c.Record)
-	return whole && gone.Key == key && own > serial
-}
-
 func (r *Roster) findRemoved(key wire.Key) (_ Removed, removed, forgotten bool) {
 	if r.recent != nil && r.Has(key) { // which is quicker than a hash
 		return Removed{}, false, false

@@ -23,7 +23,7 @@ type notices struct {
 	recall  atomic.Pointer[func(wire.Key) bool]
 	// gateways holds those that were peers when they were removed.
 	gateways concurrent[wire.Key, bool]
-	// limits holds one for each removed device that has called, and may have been a gateway.
+	// limits holds one for each removed device that has called.
 	limits concurrent[wire.Key, *rate.Limiter]
 	// roster is that of the last view.
 	roster atomic.Pointer[roster.Roster]
@@ -51,7 +51,7 @@ func (m *Mux) noteRemovedGateways() {
 // HandleRemoved sets what gives the order against a removed gateway that still calls. It may block, or return nil.
 func (m *Mux) HandleRemoved(compose func(gateway wire.Key) []byte) { m.notices.compose.Store(&compose) }
 
-// HandleForgotten sets what says whether a removed device was a gateway, once the roster has forgotten. It may block.
+// HandleForgotten sets what says whether a removed device was ever a gateway, if the roster does not show that. It may block.
 func (m *Mux) HandleForgotten(wasGateway func(wire.Key) bool) { m.notices.recall.Store(&wasGateway) }
 
 // notify takes a sealed message from a barred key.
@@ -61,11 +61,15 @@ func (m *Mux) notify(v *view.View, pkt packet.Packet, from route.Hop) {
 		return
 	}
 	gateway := m.notices.gateways.get(pkt.From) || v.Roster.WasGateway(pkt.From)
-	if _, remembered := v.Roster.Place(pkt.From); !gateway && (remembered || recall == nil) {
+	if !gateway && recall == nil {
 		return
 	}
 	if m.notices.limits.get(pkt.From) == nil {
-		m.notices.limits.LoadOrStore(pkt.From, rate.NewLimiter(rate.Every(noticeEvery), 1))
+		limit := rate.NewLimiter(rate.Every(noticeEvery), 1)
+		if !gateway { // so that the log is read only once the order has spread
+			limit.Allow()
+		}
+		m.notices.limits.LoadOrStore(pkt.From, limit)
 	}
 	limit := m.notices.limits.get(pkt.From)
 	if p := m.pair(pkt.From); p == nil || limit.Tokens() < 1 || !p.Open(&pkt) || !limit.Allow() {

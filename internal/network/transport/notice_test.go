@@ -98,3 +98,27 @@ func TestALongNoticeArrivesInParts(t *testing.T) {
 		}
 	})
 }
+
+// It has not heard that either, and so still carries its subnet.
+func TestAGatewayIsToldThoughItLostItsRoutesBeforeItsRemoval(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		m, hub, gateway, laptop := trio(t, easy, easy)
+		v := *hub.view.Load()
+		v.Barred = map[wire.Key]struct{}{gateway.key: {}, laptop.key: {}}
+		hub.view.Store(&v)
+		var toGateway, toLaptop atomic.Bool
+		hub.HandleRemoved(func(key wire.Key) []byte {
+			map[wire.Key]*atomic.Bool{gateway.key: &toGateway, laptop.key: &toLaptop}[key].Store(true)
+			return nil
+		})
+		hub.HandleForgotten(func(key wire.Key) bool { return key == gateway.key })
+		for range 6 {
+			gateway.Try(hub.key, packet.Gossip, m.message(100), true)
+			laptop.Try(hub.key, packet.Gossip, m.message(100), true)
+			time.Sleep(time.Second / 2)
+		}
+		if !toGateway.Load() || toLaptop.Load() {
+			t.Errorf("told the gateway: %v; told the laptop: %v", toGateway.Load(), toLaptop.Load())
+		}
+	})
+}
