@@ -67,4 +67,6 @@ A device that cannot read such a datagram now also asks its sender, a second lat
 A hub of 10 Mbit/s has answered nearly all its callers within a second, but they finish at about 25 a second, which is a quarter of its uplink. Such a hub takes itself for twice as wide.
 My guess is that its window lets its router overflow, and I did not trace that. Half the hubs also got the list only after 1 to 2 s, since it waits behind the first hubs' callers.
 
+[A later trace](large-removals-among-100000.md#5000-keys-at-a-hub-of-10-mbits) found the causes.
+
 A device spends about 0.4 s of processor time on 5,000 keys, nearly all after its gate has closed. A third of that applies the entry, and the rest has no peak.
