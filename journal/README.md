@@ -73,6 +73,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [proxies](proxies.md) | How does an order pass the data that an HTTP proxy holds? |
 | [thin-hubs](thin-hubs.md) | What gets an order through a hub whose uplink is full? |
 | [one-queue](one-queue.md) | Why did a full hub stay full under its budget, and what replaced that? |
+| [the-last-entry](the-last-entry.md) | Why did an entry take so much longer than its order, and which devices were last? |
 | [late-hubs](late-hubs.md) | Why did a late hub bury the thin ones, and who gives way when relayed data fills a hub? |
 | [hubs-at-scale](hubs-at-scale.md) | Which hubs get the work among 100,000 devices, and what does a start cost them? |
 | [who-uses-which-hub](who-uses-which-hub.md) | What must a device learn about the hubs, and how few links can it keep? |
