@@ -2,7 +2,7 @@
 //
 // One thread of high priority is not enough. It would wait for the process's other threads, which hold Go's processors,
 // the collector's pauses and ordinary locks. So the thread that wakes raises them all before it asks the runtime for
-// anything, and lowers them before it sleeps. That takes Linux, and the right to a niceness of -10. See journal/crowded-cores.md.
+// anything, and lowers them before it sleeps. That takes Linux, and the right to a niceness of -11. See journal/crowded-cores.md.
 package prompt
 
 import (
@@ -38,7 +38,10 @@ const share, burst = 10, 20 * time.Millisecond
 // An allowance is the moment by which the processor time that was used ahead has been earned.
 type allowance struct{ earned time.Time }
 
+// spend charges for one datagram or glance. A daemon that is far behind does other work meanwhile, and
+// needs the next turn most. So no one charge uses up the burst.
 func (a *allowance) spend(now time.Time, used time.Duration) {
+	used = min(used, burst/2)
 	if full := now.Add(-share * burst); a.earned.Before(full) {
 		a.earned = full
 	}

@@ -16,8 +16,9 @@ import (
 // glance is how often a Waiter charges for the work that Go has started.
 const glance = 50 * time.Millisecond
 
-// These are nicenesses. A thread inherits that of the one that starts it.
-const ahead, usual = -10, 0
+// These are nicenesses. A thread inherits that of the one that starts it. One that has any other was given it by
+// an operator, and is left alone. So the first is no round number.
+const ahead, usual = -11, 0
 
 var (
 	changing sync.Mutex
@@ -64,7 +65,7 @@ func newWaiter() *Waiter {
 		if threads, err := unix.Open("/proc/self/task", unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
 			w := &Waiter{self: uintptr(unix.Gettid()), threads: uintptr(threads), raised: hurried, metered: processorTime()}
 			w.polled = [2]unix.PollFd{{Events: unix.POLLIN}, {Fd: int32(rung), Events: unix.POLLIN}} //nolint:gosec // a descriptor
-			if w.listsItself() && schedule(w.self, ahead) {
+			if w.listsItself() && (move(w.self, usual, ahead) || hurried) {
 				hurried = false
 				return w
 			}
@@ -80,7 +81,7 @@ func Hurry() (done func()) {
 	changing.Lock()
 	defer changing.Unlock()
 	if w := newWaiter(); w != nil {
-		w.scheduleOthers(ahead)
+		w.moveOthers(usual, ahead)
 		w.release()
 		hurried = true
 	}
@@ -125,8 +126,8 @@ func (w *Waiter) release() {
 func Disown(pid int) {
 	changing.Lock()
 	defer changing.Unlock()
-	if was, err := unix.Getpriority(unix.PRIO_PROCESS, pid); err == nil && 20-was == ahead && (taken || hurried) {
-		schedule(uintptr(pid), usual)
+	if taken || hurried {
+		move(uintptr(pid), ahead, usual)
 	}
 }
 
@@ -142,7 +143,7 @@ func (w *Waiter) Await(fd uintptr, deadline time.Time) {
 	w.Charge()
 	now := time.Now()
 	if w.demoted && w.allowance.lasts(now) {
-		w.demoted = !schedule(w.self, ahead)
+		w.demoted = !move(w.self, usual, ahead)
 	}
 	awaiting.Store(true)
 	defer awaiting.Store(false)
@@ -191,8 +192,8 @@ func (w *Waiter) Charge() {
 }
 
 func (w *Waiter) demote() {
-	w.scheduleOthers(usual)
-	schedule(w.self, usual)
+	w.moveOthers(ahead, usual)
+	move(w.self, ahead, usual)
 	w.raised, w.demoted = false, true
 }
 
@@ -216,22 +217,22 @@ func exitsyscall()
 func (w *Waiter) sleep(timeout *unix.Timespec, stay bool) {
 	entersyscallblock()
 	if w.raised && !stay {
-		w.scheduleOthers(usual)
+		w.moveOthers(ahead, usual)
 		w.raised = false
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&w.polled)), uintptr(len(w.polled)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
 	if !w.raised && !w.demoted {
-		w.scheduleOthers(ahead)
+		w.moveOthers(usual, ahead)
 		w.raised = true
 	}
 	exitsyscall()
 }
 
-// scheduleOthers lists the threads each time, since the runtime adds them as it needs.
+// moveOthers lists the threads each time, since the runtime adds them as it needs.
 //
 //go:nosplit
 //go:norace
-func (w *Waiter) scheduleOthers(niceness int) {
+func (w *Waiter) moveOthers(from, to int) {
 	const name = unsafe.Offsetof(unix.Dirent{}.Name)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_LSEEK, w.threads, 0, 0, 0, 0, 0)
 	for {
@@ -246,15 +247,20 @@ func (w *Waiter) scheduleOthers(niceness int) {
 				thread = 10*thread + uintptr(w.listing[i]-'0')
 			}
 			if thread != 0 && thread != w.self { // "." and ".." read as 0
-				schedule(thread, niceness)
+				move(thread, from, to)
 			}
 		}
 	}
 }
 
+// move changes a thread's niceness, if that is the one expected.
+//
 //go:nosplit
 //go:norace
-func schedule(thread uintptr, niceness int) (ok bool) {
-	_, _, errno := syscall.RawSyscall6(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, thread, uintptr(niceness), 0, 0, 0)
+func move(thread uintptr, from, to int) (ok bool) {
+	if was, _, _ := syscall.RawSyscall6(unix.SYS_GETPRIORITY, unix.PRIO_PROCESS, thread, 0, 0, 0, 0); was != uintptr(20-from) {
+		return false
+	}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, thread, uintptr(to), 0, 0, 0)
 	return errno == 0
 }

@@ -3,6 +3,7 @@ package prompt
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -97,7 +98,7 @@ func TestTheProcessStaysAheadForTheWorkThatItStarted(t *testing.T) {
 func TestNoThreadIsAheadPastTheAllowance(t *testing.T) {
 	w, fd := waiterFor(t)
 	awaitAfresh(w, fd, time.Now())
-	w.metered -= time.Hour
+	w.allowance.earned, w.metered = time.Now().Add(time.Hour), processorTime()
 	if w.Charge(); threadsAhead() != 0 {
 		t.Errorf("%d threads are ahead", threadsAhead())
 	}
@@ -150,5 +151,28 @@ func TestAProgramThatWasStartedAheadDoesNotStayThere(t *testing.T) {
 	attr, err := unix.SchedGetAttr(cmd.Process.Pid, 0)
 	if _, _ = cmd.Process.Kill(), cmd.Wait(); err != nil || attr.Nice != usual {
 		t.Errorf("it has %+v: %v", attr, err)
+	}
+}
+
+func TestAThreadKeepsTheNicenessThatAnOperatorGaveIt(t *testing.T) {
+	w, fd := waiterFor(t)
+	reniced, ended := make(chan int), make(chan struct{})
+	var other sync.WaitGroup
+	defer other.Wait()
+	defer close(ended)
+	other.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 15)
+		reniced <- unix.Gettid()
+		<-ended
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, usual)
+	})
+	thread := <-reniced
+	for range 2 {
+		awaitAfresh(w, fd, time.Now())
+		if attr, err := unix.SchedGetAttr(thread, 0); err != nil || attr.Nice != 15 {
+			t.Errorf("it has %+v: %v", attr, err)
+		}
 	}
 }

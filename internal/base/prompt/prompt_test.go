@@ -19,3 +19,11 @@ func TestAFloodGetsATenthOfACore(t *testing.T) {
 		t.Errorf("the process was ahead for %v of a minute, want %v", ahead, want)
 	}
 }
+
+func TestOneLongTurnDoesNotUseUpTheAllowance(t *testing.T) {
+	var a allowance
+	now := time.Now()
+	if a.spend(now, time.Second); !a.lasts(now) {
+		t.Errorf("the next order must wait %v to go ahead", a.earned.Sub(now))
+	}
+}
