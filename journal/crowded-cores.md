@@ -26,7 +26,7 @@ These rows are from a harsher form, with a removal each second. Unchanged, it ga
 
 ## The choice
 
-The thread that reads orders sleeps in the kernel. As it wakes, it sets every thread of its process to a niceness of -10. It sets them back once the order has been passed on. An order that comes by link or by TCP is passed on in the same way, but is not read any sooner.
+The thread that reads orders sleeps in the kernel. As it wakes, it sets every thread of its process to a niceness of -11. It sets them back once the order has been passed on. An order that comes by link or by TCP is passed on in the same way, but is not read any sooner.
 
 It must do this before it asks the runtime for a processor, since that is the wait. So it uses two of the runtime's functions by `go:linkname`, as gVisor does, and raw system calls between them. Go has promised to keep those two. Nothing else in the project does this, and the tests run it under the race detector.
 
@@ -41,12 +41,16 @@ It must do this before it asks the runtime for a processor, since that is the wa
 
 Among 30,000, with the first form of it and other changes, the last device of a calm removal came at 0.65 to 1.16 s. It had been 0.6 to 2.9 s, on better hosts.
 
-**A flood cannot use it to starve the machine.** The process may be ahead for a tenth of one core's time, and save up 20 ms. Past that even the reader has the usual priority, so an order is no worse off than it was.
+**A flood cannot use it to starve the machine.** The process may be ahead for a tenth of one core's time, and save up 20 ms. Past that even the reader has the usual priority, so an order is no worse off than it was. One datagram is charged at most 10 ms, so a daemon that is busy on many cores can be ahead for somewhat more.
 
 **What the lab has that a real daemon may lack.** The code is the same, but the lab runs as root. The packaged service gets the right by `LimitNICE`, which raised its exposure by `systemd-analyze` from 2.0 to 2.1. A daemon without that right, one that was started with `nice`, and any on Windows or macOS work as before.
 And the lab's crowd is other daemons. On a real machine it is other programs, against which I have not timed it.
 
 **It costs** 3 to 9% of a laptop's processor time during removals, in two pairs of runs, and one more thread.
+
+**It slows `cutoff --daemons 1000`,** where no other work competes and 31 daemons on each core each pay for the raising. On 32 quiet cores the median was 39.9 and 41.0 ms, against 34.8 without it. With a busy host it was 52.7 against 39.9, and one run without it did not end in time. A real device pays once, about 0.2 ms. Raising only on a busy machine might win that back, and was not built.
+
+Most figures here are from a niceness of -10, before [an operator's was left alone](bugs/a-datagram-undoes-a-renice.md).
 
 ### Wrong turns
 
@@ -55,6 +59,7 @@ And the lab's crowd is other daemons. On a real machine it is other programs, ag
 | The reader looked every millisecond whether the order had been passed on. | That looking kept half of all daemons ahead at any moment, and the gain was gone. The sender now wakes it |
 | New threads did not inherit the priority, so that no tool would. | A new thread at the usual priority held a processor for seconds. Threads inherit it now, and a tool is set back as it starts |
 | The niceness was -20, and 200 ms could be saved up. | On the bench the last came at 1.3 and 1.4 s, against 1.7 and 2.0 s at -10. But among 30,000 the lab lost 460 heartbeats, where it had lost none: hundreds of daemons starved everything else |
+| Each turn was charged in full. | Among 100,000, daemons that were entries behind still took 12 s on the worst machine. One long turn puts a daemon in debt, and it then waits at the usual priority even to go ahead again. In one pair on the bench, with a removal of 300, one daemon ran out and the last bar came at 8.4 s. With the charge capped none did, and it came at 1.7 s. That this was the cause among 100,000 is a guess |
 
 ## A restart
 
@@ -66,6 +71,6 @@ Loading now makes half as many allocations. That saved 14, 11 and 0% of its time
 
 ## What still stands in the way
 
-- **Other work goes ahead with the order.** If both of Go's processors are busy, the reader waits until they run out of work. One turn in about fifteen used 5 to 18 ms, and none used up the allowance. Those set the bench's last bars. With four processors the last came at 2.5 and 3.0 s, against 6.2 and 1.9 s, and a laptop cost 6% more.
+- **Other work goes ahead with the order.** If both of Go's processors are busy, the reader waits until they run out of work. One turn in about fifteen used 5 to 18 ms, and those set the bench's last bars. With four processors the last came at 2.5 and 3.0 s, against 6.2 and 1.9 s, and a laptop cost 6% more.
 - **The 15 ms before `main`.** Go's start and the packages' own have the usual priority. On the bench they took 0.4 to 9 s.
 - **A core that the host has taken.** Among 30,000, many daemons of one machine stalled together for 0.4 to 0.7 s, some in the middle of a signature. No priority helps a thread whose virtual core is not running. I have not proved that this is the cause.
