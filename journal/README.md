@@ -79,6 +79,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [who-uses-which-hub](who-uses-which-hub.md) | What must a device learn about the hubs, and how few links can it keep? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [the-last-of-100000](the-last-of-100000.md) | How likely is the worst of 20 cut-offs to miss its target, and what follows a removal? |
+| [ways-to-the-last-device](ways-to-the-last-device.md) | Why were a satellite site and renumbered roamers seconds late, and what is left? |
 | [packing-lists](packing-lists.md) | How does an order against 300 devices fit two datagrams? |
 | [large-removals-among-100000](large-removals-among-100000.md) | What does a removal of hundreds cost each device, and what waits behind one of thousands? |
 | [mass-removal](mass-removal.md) | How does a removal of 5,000 devices cross rural uplinks? |

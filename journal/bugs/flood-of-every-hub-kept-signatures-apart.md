@@ -10,7 +10,7 @@
 
 | simulated | before | after |
 |---|---|---|
-| every device bars the key, with every hub flooded | over 30 s | 24 s |
+| every device bars the key, with every hub flooded | over 30 s | 24 s, [in one lucky draw](signatures-met-past-a-flood-only-by-luck.md) |
 | seconds of a minute under a ration, beside a sender that ignores its own | 39 | 0 |
 
 - **Not chosen.** [The earlier attempt](../../experiments/thin-hubs/lodge-again.patch) repeated only while hubs said that they were congested, and an idle hub never notices a flood. An acknowledgement would end the repeats sooner, but release 9ee9c0cb sends none.
