@@ -34,7 +34,7 @@ A hub that declares no uplink keeps to 200 kB. Lifting that by what it was seen 
 
 1. **A site went on following its dead gateway,** whose link stands for 10 s. Each hop then waited 3 s for it, and each pull that it was sent held up the others for 1 s. The replica is now told which links are silent. My first version forgot that once the gateway had left the LAN's list, which one seed in three showed.
 2. **A laptop with any link to a hub followed only that hub,** and so did the tiers below it. In the large runs, laptops at sites that had been cut off were up to 12 s behind their own gateways, and I take this for the cause. It now follows its site too. A test shows the fault, but the simulator never made such links.
-3. **A lone laptop whose hub had died** waited to give it up, and then for a handshake, a summary and a pull. It now pulls in datagrams from a hub that says that it is ahead, once its own has missed two checks or its link has stalled for 2.5 s. While hubs are late those waits are 3 and 14 s.
+3. **A lone laptop whose hub had died** waited to give it up, and then for a handshake, a summary and a pull. It now pulls in datagrams from a hub that says that it is ahead, once its own has missed two checks, or for 3 s while hubs are late.
 4. **A push that was lost when a NAT changed its address** waited for QUIC's doubling pauses, and one that a gateway withheld waited for a digest, up to 10 s. A device whose removal has no entry after 2 s now sends its hubs that digest at once. The reply is acknowledged, which ends the pause.
 
 ## Each change's gain
@@ -75,4 +75,5 @@ Hubs had the entry at 1.2 s, where the simulator gives 0.7 s for as many. After 
   Moving the panel off late hubs was not tried: a sealer knows only of its own three, so the sealers would split their votes.
 - **Bursts of loss.** In calm the last device is a lone laptop or a satellite site that has lost a packet and its repeat. That is two to three times the limit.
 
-**Wrong guess:** that a lone laptop should pull after 8 s while hubs are late. Every caller then asked for a second copy of an entry that was on its way.
+**Wrong guess:** that a lone laptop should also pull in datagrams when its hub answers and brings no entry. While hubs were late, every caller then asked for a second copy of one that was on its way.
+And a laptop whose hub lied got each entry without ever linking to another, which `TestALoneLaptopOutlivesTheHubOfItsOneLink` caught. Only the last row of the simulator's table is without that rule.

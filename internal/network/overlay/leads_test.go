@@ -2,25 +2,19 @@ package overlay
 
 import (
 	"testing"
-	"time"
 
 	"qmesh/internal/network/timing"
 )
 
-func TestALoneDeviceTurnsToItsOtherHubsOnlyWhenItsLinkStalls(t *testing.T) {
+func TestALoneDeviceNeedsALinkToGetRoundAHubThatAnswers(t *testing.T) {
 	w, d, hubs := loneAmongHubs(t)
-	grow(hubs...)
-	if w.pass(timing.Chores/2 - rtt); len(d.told.Leads) > 0 {
-		t.Fatal("its link had no time to bring the entry")
+	own := d.hubsOf()
+	grow(hubs...) // and its first does not pass it on
+	for end := w.Now() + timing.IdleCheck; !d.links[own[1].key]; w.pass(rtt) {
+		if len(d.told.Leads) > 0 || w.Now() > end {
+			t.Fatal("it would fetch the entry in datagrams, and keep only its link to the liar")
+		}
 	}
-	if w.pass(time.Second); len(d.told.Leads) != d.ev.M() {
-		t.Fatalf("it has %d leads", len(d.told.Leads))
-	}
-	grow(d)
-	if w.pass(time.Minute); len(d.told.Leads) > 0 {
-		t.Error("it still has leads")
-	}
-	d.wantLinks(d.hubsOf()[0])
 }
 
 func TestALoneDeviceTurnsToItsOtherHubsBeforeItGivesUpOnADeadOne(t *testing.T) {

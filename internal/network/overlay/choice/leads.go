@@ -2,7 +2,6 @@ package choice
 
 import (
 	"slices"
-	"time"
 
 	"qmesh/internal/core/lease"
 	"qmesh/internal/network/column"
@@ -10,22 +9,21 @@ import (
 	"qmesh/internal/network/timing"
 )
 
-// Leads names the hubs from which a lone device should fetch entries in datagrams. That takes one round trip where a new link takes
-// four, and costs the hub no handshake. It is for when the one link has died or has stalled: [Spares] makes another only if this fails too.
+// Leads names the hubs from which a lone device should fetch entries in datagrams, while no hub that answers has a link to it.
+// That takes one round trip, where giving a hub up and linking to the next take many.
+//
+// A hub that answers and withholds an entry is left to [Spares]. It may withhold more than a length shows, so only another link will do.
 type Leads struct {
 	spares *Spares
-	said   *column.Column[lead]
-	list   []lease.Lead
-}
-
-// A lead is the length that a hub last gave for its log, which has been longer than this device's was since some time.
-type lead struct {
-	length uint32
-	since  time.Duration
+	// said holds the length that each hub last gave for its log, if that was longer than this device's.
+	said *column.Column[uint32]
+	list []lease.Lead
 }
 
 // NewLeads returns an empty list.
-func NewLeads(s *Spares) *Leads { return &Leads{spares: s, said: column.New(&s.peers.Slots, lead{})} }
+func NewLeads(s *Spares) *Leads {
+	return &Leads{spares: s, said: column.New(&s.peers.Slots, uint32(0))}
+}
 
 // List returns them, the best first.
 func (l *Leads) List() []lease.Lead { return l.list }
@@ -36,11 +34,7 @@ func (l *Leads) Take(p *peers.Peer, length uint32) {
 	if length <= s.Length() || !s.alone() || !slices.Contains(s.place.Far, p) {
 		return
 	}
-	said := l.said.Edit(p.Slot)
-	if said.length <= s.Length() {
-		said.since = s.ev.Now
-	}
-	if said.length = length; l.isDue(said) {
+	if *l.said.Edit(p.Slot) = length; !l.served() {
 		s.ev.Wake(s.ev.Now)
 	}
 }
@@ -50,8 +44,8 @@ func (l *Leads) Tend() {
 	var list []lease.Lead
 	s := l.spares
 	for _, hub := range s.place.Far {
-		if said := l.said.Read(hub.Slot); said.length > s.Length() && !hub.Linked() && l.isDue(said) {
-			list = append(list, lease.Lead{Hub: hub.Key, Length: uint64(said.length)})
+		if said := *l.said.Read(hub.Slot); said > s.Length() && !hub.Linked() && !l.served() {
+			list = append(list, lease.Lead{Hub: hub.Key, Length: uint64(said)})
 		}
 	}
 	if !slices.Equal(list, l.list) {
@@ -60,15 +54,7 @@ func (l *Leads) Tend() {
 	}
 }
 
-// isDue gives a link to a hub that answers half the time that Spares does. While hubs are congested it gets nearly all, since
-// the entry is on its way, and a second copy for each caller would make them later still.
-func (l *Leads) isDue(said *lead) bool {
-	patience := timing.Chores / 2
-	if l.spares.congested() {
-		patience = timing.Pass - timing.Queued
-	}
-	return !slices.ContainsFunc(l.spares.place.Far, l.serves) || l.spares.ev.Due(said.since+patience)
-}
+func (l *Leads) served() bool { return slices.ContainsFunc(l.spares.place.Far, l.serves) }
 
 // serves reports whether a hub has a link, and may yet answer. One that is congested is given up on only after 10 s, and asked every 2.
 func (l *Leads) serves(hub *peers.Peer) bool {
