@@ -72,5 +72,6 @@ Loading now makes half as many allocations. That saved 14, 11 and 0% of its time
 ## What still stands in the way
 
 - **Other work goes ahead with the order.** If both of Go's processors are busy, the reader waits until they run out of work. One turn in about fifteen used 5 to 18 ms, and those set the bench's last bars. With four processors the last came at 2.5 and 3.0 s, against 6.2 and 1.9 s, and a laptop cost 6% more.
+- **A thread that is being made just as the others are lowered** stays ahead until the next order.
 - **The 15 ms before `main`.** Go's start and the packages' own have the usual priority. On the bench they took 0.4 to 9 s.
 - **A core that the host has taken.** Among 30,000, many daemons of one machine stalled together for 0.4 to 0.7 s, some in the middle of a signature. No priority helps a thread whose virtual core is not running. I have not proved that this is the cause.

@@ -12,6 +12,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// TestMain has the runtime make more threads than the tests need. One that is being made
+// just as the others are lowered stays ahead until the next time, which would upset the counts.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(2)
+	var locked, ended sync.WaitGroup
+	const spare = 16
+	locked.Add(spare)
+	for range spare {
+		ended.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	ended.Wait()
+	m.Run()
+}
+
 func waiterFor(t *testing.T) (w *Waiter, silent uintptr) {
 	if w = NewWaiter(); w == nil {
 		t.Skip("this process may not raise its priority")
