@@ -54,7 +54,7 @@ func threadsAhead() (n int) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Nice < 0 {
+		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Nice == ahead {
 			n++
 		}
 	}
