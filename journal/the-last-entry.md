@@ -50,10 +50,11 @@ This is the scratch test with about 1,600 devices, on three seeds that I had not
 | 2, and others' work on orders | 0.59, 0.59, 0.59 | 1.6, 1.4, 1.8 | 5.8, 2.0, 1.6 | 4.5, 4.6, 4.7 | 6.0, 4.2, 6.0 |
 | 3 and 4 | the same | the same | 5.8, 1.8, 1.6 | 3.2, 3.8, 3.7 | 2.7, 4.0, 2.7 |
 | 1, mended | 0.58, 0.59, 0.59 | 1.6, 1.7, 1.5 | 2.0, 1.8, 1.8 | 3.0, 3.4, 3.8 | |
+| 3, only for a hub that does not answer | the same | the same | 2.2, 1.8, 4.3 | 3.3, 3.8, 3.7 | 4.4, 3.1, 2.7 |
 
-I did not trace the two figures of 11 s. A wide hub sent 6.5 to 6.7 MB in calm and 19.7 to 19.8 MB under the faults at 9ee9c0cb, and now sends 6.5 to 6.6 and 19.7 to 20.0.
+I did not trace the two figures of 11 s, or the last row's 4.3. A wide hub sent 6.5 to 6.7 MB in calm and 19.7 to 19.8 MB under the faults at 9ee9c0cb, and now sends 6.5 to 6.6 and 19.8 to 19.9.
 
-[857 real daemons](../experiments/entries/last-entry.yaml) ran on 32 quiet cores, in turn, before the last row.
+[857 real daemons](../experiments/entries/last-entry.yaml) ran on 32 quiet cores, in turn, before the last two rows.
 
 | seconds | calm: half | 90% | the last | faults: 99% | the last |
 |---|---|---|---|---|---|
