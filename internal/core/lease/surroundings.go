@@ -24,6 +24,8 @@ type Surroundings struct {
 	Nearby, Borders []wire.Key
 	// Hubs lists the reachable vouchers that are not known to be silent, sorted. The device may be one.
 	Hubs []wire.Key
+	// SilentHubs lists the other reachable vouchers.
+	SilentHubs []wire.Key
 	// Duty holds the same, unless their order is that of Hubs.
 	Duty pace.Duty
 	// A large site has tiers. Above lists the device's sources in the tiers above its own that are answering. Above tier 0 is the gateway.

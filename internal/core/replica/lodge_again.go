@@ -76,7 +76,7 @@ func (r *Replica) lodgeAgain() {
 		body, members := r.pushMessage(b).whole, r.ledger.Roster()
 		hubs := members.AnchorsAmong(key, r.v.around.Hubs)
 		if m := members.Authority().M(); len(hubs) < m { // a flood makes hubs seem silent
-			silent := members.AnchorsAmong(key, r.v.around.Silent)
+			silent := members.AnchorsAmong(key, r.v.around.SilentHubs)
 			if hubs = append(hubs, silent...); len(silent) > 0 {
 				r.lodged.hasten(r.now.Boot, key)
 			}

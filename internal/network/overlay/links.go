@@ -44,7 +44,7 @@ func (l Links) ForReplica(around Surroundings, r *roster.Roster) lease.Surroundi
 		Sources: l.Sources, Followers: l.Followers, Silent: l.Dead, Hubs: answering, Duty: hubs.Duty(answering, directory.Ranking{Roster: r, Uplinks: around.Uplinks}),
 		Tier: l.Tier, Above: l.Above, Congested: l.Congested, Leads: l.Leads,
 		Inner:  !l.Border && around.LANs == nil && !around.OwnWayOut,
-		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent),
+		Nearby: nearby, Borders: lists.Without(around.Borders, l.Silent), SilentHubs: lists.Among(around.Hubs, l.Silent),
 	}
 }
 
