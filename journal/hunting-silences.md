@@ -31,10 +31,10 @@ Each cell is the flows that were silent for over 3 s, of 1,101, and then the lon
 | a carrier renumbers sites whose gateways are dead | 19; 6.9 | 18; 6.9 | 8; 4.5 |
 | callers restart, with gateways and three wide hubs dead | 134; 15 or more | 132; 15 or more | 104; 8.9 |
 
-The hubs' control traffic was 7% less in calm, and within 3% under each fault but one, where it fell by 7%.
+The hubs' control traffic changed by between 7% less and 2% more.
 In the last row, a restarted caller's lease takes about 2 s of its silence, while it waits for dead hubs.
 
-I measured the rules in two steps, on the tuning seeds. The check at a flow's second packet, quicker rounds and the lookups took the renumbered sites with no gateway from 27 late flows to 8. Dialling again took the sites with only TCP from 48 to 2.
+I measured the rules in two groups, on the tuning seeds, and only their tests show each alone. Earlier checks, quicker rounds and the lookups took the renumbered sites with no gateway from 27 late flows to 8. The other three rules took the sites with only TCP from 48 to 2.
 
 ## Wrong guesses
 

@@ -85,8 +85,38 @@ Each row adds to the last, and is one or two runs of a shortened scenario, with 
 The whole scenario then gave 3.008 and 3.006 s on those cores, **so it still fails there, by one packet.** The last two rows gain about 3% each by arithmetic, which is within the noise.
 In turn on 22 cores of another machine, whose host was busy in the first two rounds, it gave 5.0, 3.5 and 3.5 s before, and 3.5, 5.0 and 3.0 s after. Only the last passed, so **that shows no gain in the worst case.**
 
-Two more changes were not made. The pair's key and the handshake make one multiplication twice, which is 4% of the work, but sharing it would keep a raw secret for each peer.
-A client could also send its last packet again on the new session, which would end the silence up to 0.5 s sooner. That would keep a copy of every doubted packet, to deliver one of the five that a restart loses.
+## Thousands of clients on one core
+
+Among 30,000 daemons, a server with one core restarted under 3,000 clients that each sent one packet a second. Half were silent for over 3.1 s, and the last for 7 s. It got three quarters of its core, and its clients' data takes 0.4 of one in calm.
+I repeated that with 500 real clients and an eighth of a core, or a twelfth, and counted the server's messages by kind.
+
+**With a twelfth, it handled 11,900 messages where 4,500 would do.** Clients took its lateness for loss. They probed it, checked their sessions and repeated their initiations, and the server invited again those whose answers lay in its own socket.
+
+| change | messages | median; last, with a twelfth |
+|---|---|---|
+| **A client sends its last packet again on the new session,** so its silence no longer lasts until its next. It does so only if that packet left after the server started, so none arrives twice | 11,900 | 5.7; 10.3 s |
+| **A recalled client waits.** It does not probe for 4 s, repeats its initiation only when asked or after 4 s, and sends no check meanwhile. The server asks again only after twice its own round trip | 7,100 | 4.9; 7.3 s |
+| The server's invitation no longer counts as a reply, which had made clients stop expecting acknowledgements, and probe | 6,600 | 4.7; 10.6 s |
+
+Each is one run, and adds to the row above. Because of that 10.6 s, the server now asks again within 1 s once no work waits, which I did not time alone. Nor did I time the first row against its parent.
+
+**The gain in time is small, and within the noise of these machines.** Each cell is three runs in turn, as the median and the last silence in seconds.
+
+| server | 9ee9c0cb | 7342cc2d | after |
+|---|---|---|---|
+| 500 clients, an eighth of a core, on five cores of a busy machine | 3.2; 5.1, 4.4; 7.0, 3.6; 5.1 | 4.2; 6.1, 3.4; 6.1, 3.2; 6.0 | 3.4; 6.0, 3.1; 5.6, 3.1; 6.0 |
+| the same on 32 cores, whose host took much of them in five runs of six | | 4.4; 8.0, 2.9; 5.0, 6.7; 9.9 | 5.2; 8.5, 2.3; 4.0, 3.6; 6.0 |
+| there, with a twelfth | | 10.1; 10.8, 6.3; 14.6, 9.9; 9.9 | 9.3; 14.7, 5.5; 7.2, 8.1; 14.5 |
+| there, the restart of `reach/dispatch-600` | | 3.2; 5.5, 1.5; 2.5, 2.7; 4.5 | 2.2; 4.0, 1.5; 2.5, 2.1; 3.8 |
+
+With a twelfth, the end of the run cut the longest silences short in two of the earlier build's runs. Among 100,000 daemons, the server of 3,000 was still busy for over 4 s, and the last roamer was silent for 9.3 s.
+
+**The target is still missed.** A client costs about 0.6 ms: 0.28 for six multiplications and their hashing, and the rest for nine datagrams. So 3,000 take 1.8 s of a whole core, beside their data and the start, and by that sum 3 s allows about 2,000 for each core.
+The pair's key and the handshake use different keys, so they can share no multiplication. Keeping both results on disk would save about a sixth.
+
+**Costs.** A daemon keeps one unanswered packet for each sparse flow. A crowded server's client leaves a path up to 4 s later if that fails just after the server has asked who it is, or has been late several times.
+
+**A mistake.** I first put the server's uptime in every handshake. Release 66a9f5b0 refuses a field that it does not know, so it could open no tunnel to a daemon that had just started. The field now goes only to a peer that offers to read it.
 
 ## A gateway that was down for long
 

@@ -4,7 +4,7 @@ Among [9,800 daemons](../where-the-time-goes.md#the-co-op), one flow was silent 
 
 **Cause.** The run's record showed that the sender had just restarted, and so had to look its peer up. A device leaves its record with its gateway and two hubs. That gateway was dead, and twelve of the 28 hubs were dead or cut off.
 A holder that has once said that it has a record is not asked again for a week, so the device never noticed that it had none left. It could be found again only when its record next changed.
-`reach/no-holder-left` repeats this among about 200 daemons: of 22 flows, two took 24 and 25 s, and three had not begun after 20 s or more.
+`reach/no-holder-left` repeats this among about 200 daemons: of 22 flows, seven took 17 to 26 s, and one had not begun when the run ended.
 
 The search was slow even where a holder was left. It asked the dead gateway first for the record, and again for the records of the site's borders. It spent three rounds in six on hubs that had no copy, and tried one way in each round.
 
@@ -15,7 +15,8 @@ The search was slow even where a holder was left. It asked the dead gateway firs
 - Later rounds keep returning to the three true holders.
 - A new tunnel whose first way has failed tries four at once, unless the hubs are late.
 
-The same 22 flows then took 1.4 to 4.3 s from their sender's lease, with a median of 2.2 s.
+The same 22 flows then took 1.5 to 6.9 s from their sender's lease, with a median of 2.4 s. Six still took over 3 s, since each holder that is out costs a round.
+That run missed the scenario's limit by 0.1 s, at one flow when the gateway died. Two earlier forms of the scenario gave at most 4.3 s, against 9.6 and 25 s before.
 
 **Cost.** One more copy of each record that has lost all its holders. A record that still has one is not copied, or three dead hubs among 100,000 devices would draw some 40,000 at once.
 A tunnel to a device that is switched off costs about a dozen more relayed probes.
