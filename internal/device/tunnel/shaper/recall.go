@@ -16,7 +16,9 @@ const recalledFor, mostRecalled = time.Hour, 1000
 
 // A lesson is what a tunnel was last sure of.
 type lesson struct {
-	share        Rate
+	share Rate
+	// climbed is how far a recalled rate has come with no cut. Short uploads go on from there, or none would outgrow it.
+	climbed      Rate
 	at           time.Duration
 	rtt, longest time.Duration
 }
@@ -35,7 +37,18 @@ func (ls lessons) observe(now time.Duration, wall time.Time, peer wire.Key, a *a
 	case was.rate > 0 && a.rate == 0:
 		delete(ls, peer)
 	case a.emptied > was.emptied && a.emptied >= sureAfter && a.gauge.rtt <= far:
-		ls.keep(peer, lesson{a.share, now, a.gauge.rtt, a.longest})
+		ls.keep(peer, lesson{share: a.share, at: now, rtt: a.gauge.rtt, longest: a.longest})
+	case a.rate != was.rate:
+		ls.follow(peer, a.limit)
+	}
+}
+
+func (ls lessons) follow(peer wire.Key, now limit) {
+	if l, known := ls[peer]; known {
+		if l.climbed = 0; now.cuts+now.emptied == 0 {
+			l.climbed = now.rate
+		}
+		ls[peer] = l
 	}
 }
 
@@ -52,6 +65,6 @@ func (ls lessons) keep(peer wire.Key, l lesson) {
 func (a *autorate) recall(now time.Duration, l lesson) {
 	alike := a.gauge.rtt >= l.rtt/2 && a.gauge.rtt <= far
 	if l.share > 0 && alike && now-l.at <= recalledFor {
-		a.limit = limit{rate: gentleUpTo * l.share, share: l.share, peak: l.share, longest: l.longest}
+		a.limit = limit{rate: max(gentleUpTo*l.share, l.climbed), share: l.share, peak: l.share, longest: l.longest}
 	}
 }

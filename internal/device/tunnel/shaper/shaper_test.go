@@ -116,6 +116,26 @@ func TestALaterUploadStartsAtTheLearntRate(t *testing.T) {
 	}
 }
 
+func TestShortUploadsOutgrowARecalledRate(t *testing.T) {
+	m := newModem(10*Mbit, 10*ms)
+	d := m.device(0)
+	first := m.upload(d)
+	m.run(10 * second)
+	first.stopped = true
+	m.run(5 * time.Minute)
+	m.rate *= 10
+	var share float64
+	for range 10 {
+		short := m.upload(d)
+		_, _, share = m.measure(300*ms, m.call(d), short)
+		short.stopped = true
+		m.run(4 * second)
+	}
+	if share < 0.5 {
+		t.Errorf("the tenth upload got %.2f of the link", share)
+	}
+}
+
 func TestJitterDoesNotStarveAnUpload(t *testing.T) {
 	for name, noise := range map[string]func(*modem) time.Duration{
 		"each packet": func(m *modem) time.Duration { return time.Duration(m.random.Int64N(int64(60 * ms))) },
