@@ -33,3 +33,13 @@ Two runs with the patch crossed midnight, which spoilt my script's times. In one
 **Why it is not in use.** The last laptop is little sooner. And in two of the six runs with the patch and a dead hub, no device had barred the theft behind the list by the end. That happened in no run without it, and I did not find out why.
 
 **My wrong guess** was that the waits which are meant for entries made the tail. Shortening one moved the median only. In the traces with the patch, the last laptops had dialled by 6 s, and their handshakes or their links then stalled for up to 20 s on the full uplink. The messages about leases and the secret that follow each entry add up to 100 KB/s to that uplink, of 250 KB/s.
+
+## It is older than the work on speed
+
+The tester's two runs of the dead hub on 7342cc2d took 14 and 27 s, so it looked new. I ran three versions twice in turn on eight cores, and stopped each run about 35 s after the order. Of 142 devices, this many had not barred the keys by then:
+
+| Version | Devices |
+|---|---|
+| 7342cc2d | 11 and 7 |
+| this one | 10 and 9 |
+| this one, with no pulls from leads and no time left to the links | 11 and 11 |
