@@ -805,3 +805,11 @@ On Intel, several cores gained 1.1 to 1.6 over 66a9f5b0. I did not find whether 
 | requests and responses | 1 | | 0.91, 1.02, 0.97 |
 
 There, 24 MiB took 18, 19 and 20 s at 1% loss, and 23, 22 and 22 s with the loss in bursts. The first byte to a known address took 1.8 s in all three runs, as it does in 66a9f5b0.
+
+## Beside 9ee9c0cb
+
+9d46fe87 and 9ee9c0cb took turns on the EPYC machine of 32 cores, three times each. Each round waited 114 to 873 core-seconds for the host.
+**`cutoff --daemons 1000` gave no figure:** my time limit of 95 s ended all six runs, of both commits. The swarm was not run. [Performance](../docs/reference/performance.md#cut-off-on-one-machine) has the removal of 5,000, whose six runs passed.
+
+It replaced these figures of the whole `mass-removal`, on 16 cores: 1.1, 1.4 and 1.3 s at 88174c0e, and 0.8 s in all three runs of 66a9f5b0.
+A theft just behind the 5,000 took under 1 s. On eight cores it took 1.3 to 1.7 s, which failed the scenario's limit but met the 2 s target.
