@@ -22,6 +22,8 @@ const (
 	maxBacklog = 8 << 20
 	// headroom keeps a given rate just below the modem's, so that what others put in its queue drains.
 	headroom = 0.97
+	// mostOwed is the longest that a queue waits to make up for what has gone ahead of it. The link has dropped the rest.
+	mostOwed = time.Second
 )
 
 // A Shaper holds one device's waiting packets, each with a parcel of type P. Any goroutine may use it.
@@ -150,6 +152,7 @@ func (s *Shaper[P]) Charge(now time.Duration, t *Tunnel[P], bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.charge(now, t, t.autorate.current(now), bytes)
+	t.pacer.due, s.pacer.due = min(t.pacer.due, now+mostOwed), min(s.pacer.due, now+mostOwed)
 }
 
 func (s *Shaper[P]) charge(now time.Duration, t *Tunnel[P], rate Rate, bytes int) {
