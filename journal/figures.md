@@ -813,3 +813,29 @@ There, 24 MiB took 18, 19 and 20 s at 1% loss, and 23, 22 and 22 s with the loss
 
 It replaced these figures of the whole `mass-removal`, on 16 cores: 1.1, 1.4 and 1.3 s at 88174c0e, and 0.8 s in all three runs of 66a9f5b0.
 A theft just behind the 5,000 took under 1 s. On eight cores it took 1.3 to 1.7 s, which failed the scenario's limit but met the 2 s target.
+
+## The large runs before the work on the tail
+
+| | median cut-off | worst cut-off |
+|---|---|---|
+| `co-op-rural`, at 5708f77d | **0.43 s** | **0.82 s** |
+| `co-op-rural-faults`, at 29f87fb4 | 0.75 s | **3.9 s** |
+| target | 0.39 s in calm | 0.7 s, or 1 s under faults |
+
+Both are slower than the runs of 66a9f5b0 on other machines. The second failed one check, because one of 329 restarts took over a minute.
+
+`health-system-short` has 100,001 daemons at 1,400 uneven sites. One site has 3,000 devices, a fifth of the devices roam alone, and light is 325 ms. `health-system-30000` is a smaller one.
+Each column is one run at 29f87fb4, on virtual machines of 8 cores. **The larger failed the lab's checks,** with 15 outages of other tunnels and one gateway that took over 30 s.
+
+| | 30,003 on 128 machines | 100,001 on 236 | target |
+|---|---|---|---|
+| from the last daemon's start to the last lease | 4.9 s | 4.1 s | 10 s |
+| 99% of the devices have cut the thief off: in calm; as hubs, gateways and a server fail | 0.48; 0.56 s | 0.52; 0.62 s | |
+| the cut-off in calm: median; worst | **0.93; 4.8 s** | **1.4; 3.3 s** | 0.8 s |
+| the worst cut-off under those faults | **13.6 s** | **over 30 s** | 3 s |
+| the worst on machines with cores to spare: in calm; under faults | 0.64; 0.73 s | **1.6**; 0.95 s | 0.8; 3 s |
+| the longest silence of another tunnel | **13.6 s** | **24 s** | 3 s |
+| the largest hub's peak memory | **311 MiB** | **580 MiB** | 200 MiB |
+| the median device's memory (PSS) | 25 MiB | **28 MiB** | 25 MiB |
+
+Up to 500 daemons share a machine, and the last ones were on machines whose hosts took up to 63% of their cores. [The journal](where-the-time-goes.md) has two earlier runs, and shows where the time went.

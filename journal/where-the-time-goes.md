@@ -15,7 +15,91 @@ The swarm has no tunnels, no disks and no admins, and one machine holds only abo
 9. Which devices are last in the whole co-op, in calm and under its faults, before and after that work? Its last run left two tails untraced. That takes its 35 machines.
 10. After that work, do 100,000 pass the lab's checks in `health-system-hard`, and how far is the last device from the limit? That takes 256 machines.
 
-## Where it stands
+## The hard scenario, before and after the work on the tail
+
+`health-system-hard` adds a removal of 300 with a theft behind it, a region that returns, a carrier that renumbers and a server of 3,000 clients. [The reports](runs/) have each role's figures.
+The limits are counted [as before](#the-first-run). That of an entry is in [its own file](the-last-entry.md). A removal of 300 adds 4.5 ms at each hop, and a return needs a round trip to a hub.
+
+**Before:** 30,003 daemons on 112 machines, at 7342cc2d. Hosts took 7%, and every check passed. I did not play that commit among 100,000, which costs four times as much.
+
+| phase | the limit | half | 90% | 99% | the last | with cores to spare |
+|---|---|---|---|---|---|---|
+| start: the first process to a lease | 8 s | 10.6 s | 18.1 s | 24.4 s | 32.1 s | |
+| calm: the signature to a bar | 0.35 s | 0.12 s | 0.18 s | 0.42 s | 2.9 s | 0.81 s |
+| to the entry | 0.7 s | 1.5 s | 2.1 s | 2.9 s | 6.0 s | |
+| faults: to a bar | 0.35 s | 0.12 s | 0.24 s | 0.52 s | 4.9 s | 4.0 s |
+| to the entry | 1.2 s | 1.5 s | 2.3 s | 3.4 s | 10.4 s | |
+| 300, or a theft behind them: to a bar | 0.37 s | 0.29 s | 0.83 s | 1.6 s | 4.2 s | 2.4 s |
+| to the entry | 0.7 s | 5.5 s | 8.3 s | 11.9 s | 24.6 s | |
+| a return to its bar | 0.1 s | 0.24 s | 0.63 s | 1.1 s | 3.5 s | 1.5 s |
+| a flow's longest silence | 2 s | 1.0 s | 4.0 s | 5.0 s | 7.0 s | |
+
+That chose the work. In calm every last device was on a machine whose host had taken about half its cores, and [the order waited there behind other work](crowded-cores.md). The 300 were slow for [the work at each device](large-removals-among-100000.md), and not for the network as I had expected.
+The only tail on healthy machines was [the renumbering](ways-to-the-last-device.md), and the silences were [the server's restart](restarting-a-server.md).
+
+**After:** 100,001 daemons on 232 machines, at 9d46fe87. I took 256, and left out the 24 whose hosts took most in a test of 30 s. Hosts still took 12%.
+
+| phase | the limit | half | 90% | 99% | the last | with cores to spare |
+|---|---|---|---|---|---|---|
+| start: the first process to a lease | 17 s | 20.0 s | 35.8 s | 52.3 s | 94.9 s | |
+| calm: the signature to a bar | 0.35 s | 0.18 s | 0.37 s | 0.90 s | **8.1 s** | 0.81 s |
+| to the entry | 0.7 s | 2.1 s | 3.4 s | 10.3 s | **97 s** | |
+| faults: to a bar | 0.35 s | 0.19 s | 0.41 s | 1.3 s | **9.9 s** | **3.1 s** |
+| to the entry | 1.2 s | 2.7 s | 4.8 s | 18 s | **65 s** | |
+| 300, or a theft behind them: to a bar | 0.37 s | 0.43 s | 1.1 s | 2.6 s | **7.4 s** | **2.7 s** |
+| to the entry | 0.7 s | 7.5 s | 12.9 s | 34 s | **87 s** | |
+| a return to its bar | 0.1 s | 0.18 s | 0.49 s | 1.0 s | **8.5 s** | 1.1 s |
+| a flow's longest silence | 2 s | 0.94 s | 5.8 s | 9.9 s | **16.5 s** | |
+
+An entry's last times end with the run, for devices that never had it. "With cores to spare" keeps only about half of these bars.
+
+| up to the 90%, in ms: before; after | computing | waiting for a core | on the wire | waiting for others | some process on disk |
+|---|---|---|---|---|---|
+| calm | 1.3; 4.6 | 5.6; 13 | 80; 98 | 23; 61 | 3; 6% |
+| faults | 1.4; 5.4 | 7.5; 14 | 78; 103 | 33; 64 | 3; 7% |
+| 300 | 74; 117 | 49; 60 | 89; 108 | 96; 143 | 2; 4% |
+
+**The lab's verdict is a failure.** One chain, no loss, the quorum, members only, the 30 s, resumption and the hashes all held. But `tunnels` had 12 breaches. One machine gave no record, so its 451 devices were not checked, and another's lacks the last samples.
+I judged the same records again without the 68 machines that lost over 15% on average. Among the other 69,849 devices there was one outage, of two probes. In calm the last bar came at 1.2 s in the median removal and 3.1 s in the worst, and the last entry at 10.7 s.
+
+**The tail is still the lab's.** These are all the runs, with each removal's last device. Each had other machines, so only large differences mean anything.
+
+| seconds: all devices; with cores to spare | 30,000, 7342cc2d | 30,000, 8c22dcf0 | 100,000, 29f87fb4, the easier scenario | 100,000, 02e78877 | 100,000, 9d46fe87 |
+|---|---|---|---|---|---|
+| taken by hosts, in calm | 7% | 9% | 5% | 9% | 13% |
+| calm: the median removal | 0.81; 0.43 | 0.82; 0.47 | 1.4 | 6.1; 0.54 | 5.0; 0.60 |
+| calm: the worst | 2.9; 0.81 | 1.2; 0.62 | 3.3; 1.6 | 12.5; 0.81 | 8.1; 0.81 |
+| three wide hubs die | 0.67; 0.52 | 1.9; 0.77 | 4.5 | 4.2; 0.74 | 9.9; 1.2 |
+| a carrier renumbers | 4.9; 4.0 | 2.5; 2.5 | | 9.4; 2.9 | 3.3; 3.1 |
+| a theft behind 300 | 3.5; 1.6 | 2.0; 0.80 | | 11.8; 2.5 | 6.5; 1.9 |
+| a return | 3.5; 1.5 | 4.8; 0.49 | over 30 | 5.2; 0.62 | 8.5; 1.1 |
+| breaches of `cut-off`; of `tunnels` | 0; 0 | 0; 0 | 5; 15 | 0; 11 | 0; 12 |
+
+**Over all devices, both new runs of 100,000 are worse in calm than the old one.** Their hosts took about twice as much. But I cannot rule out that raising the priority hurts where 450 daemons do it at once: it costs each 3 to 9%, and the labs lost thousands of heartbeats where they had lost 540.
+Only two runs on the same machines could tell, and I could not afford a third.
+
+**What stands in the way,** in order:
+
+1. **Hosts.** The median machine lost a third of its cores for some seconds, and the worst lost 46% throughout. Such a machine is 80 to 90% busy with idle daemons alone. Neither a test of 12 s nor one of 30 s found them all.
+2. **A laptop is no cheaper.** It uses 0.006 of a core in calm, as it did, which is 30 ms for each removal against a limit of 6. On those machines it cannot keep up with an entry every 5 s.
+3. **A removal of 300** makes each device rewrite 1.5 MB of its membership.
+4. **An idle roamer with a new address** is found only at its next check, up to 2.5 s later.
+5. **A restarted server** spends 0.6 ms on each client. That makes most of the silences of over 3 s.
+
+### The co-op, before and after
+
+| 9,800 daemons on 35 machines: median; worst, in seconds | 7342cc2d | 9d46fe87 |
+|---|---|---|
+| taken by hosts | 2 to 3% | 14 to 16% |
+| calm | 0.49; 2.0 | 0.67; 0.87 |
+| calm, with cores to spare | worst 0.57 | 0.38; 0.47 |
+| faults | 0.52; 2.9 | 0.87; 2.5 |
+| faults, with cores to spare | worst 2.9 | 0.38; 0.54 |
+| faults: the longest silence | 26.8 | 8.2 |
+
+The first calm run missed the scenario's limit of 2 s by 12 ms, on a starved machine. The other three passed every check. Both of the co-op's untraced tails came again with the seed: [the satellite site](ways-to-the-last-device.md), and [the silent flow](bugs/caller-cannot-find-a-site-with-no-holder-left.md).
+
+## The easier scenario, at 29f87fb4
 
 This is `health-system-short` at 29f87fb4: 100,001 real daemons with about 14,000 flows, on the 236 fastest of 256 machines. [The reports](runs/) have each role's figures. The limits are counted [below](#the-first-run).
 
